@@ -121,8 +121,11 @@ class _BufferingSession(_OverlaySession):
         # A comparison cannot expect what the overlay only approximates: a transformed value, or FTRL's derived state.
         earlier_kinds = {write.kind for write in self._writes if write.table.get_id() == table.get_id()}
         if kind == WriteKind.REPLACE and WriteKind.TRANSFORM in earlier_kinds:
-            kind, values = WriteKind.TRANSFORM, np.pad(values[:, spec.dim :], ((0, 0), (spec.dim, 0)))
-        elif kind == WriteKind.REPLACE_STATE and earlier_kinds and spec.optimizer.get_name() == "ftrl":
+            raise UnsupportedOperationError(
+                f"load_state_dict() follows a write to {spec.name!r} in one run_once(), and could erase another "
+                "worker's push; use two calls of run_once(), or load inside overwrite_server_rows()"
+            )
+        if kind == WriteKind.REPLACE_STATE and earlier_kinds and spec.optimizer.get_name() == "ftrl":
             kind, values = WriteKind.ASSIGN_STATE, values[:, spec.get_state_dim() :]
         ids, indices = np.unique(ids[::-1], return_index=True)  # Of duplicate ids, the last is used.
         self._writes.append(BufferedWrite(table, ids, values[::-1][indices], kind))

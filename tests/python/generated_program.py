@@ -63,7 +63,9 @@ def generate_program(seed):
     def draw_run_once(*candidates):
         candidates += (draw_edit(), draw_edit(), ("edit_parameter", "tower", "scale"), ("scale_rates",))
         candidates += (("initialize_parameter", choose(targets), choose(initializers)), ("evaluate_model",))
-        return "run_once", f"key {generator.getrandbits(24)}", generator.sample(candidates, choose([1, 2, 3]))
+        key, statements = f"key {generator.getrandbits(24)}", generator.sample(candidates, choose([1, 2, 3]))
+        # A load after a write in one call is refused.
+        return "run_once", key, sorted(statements, key=lambda statement: statement != ("load_constants",))
 
     rank_count, has_dense, is_pretrained = choose([1, 1, 1, 2, 2, 3]), draw_flag(), draw_flag(0.3)
     wrapping = choose(["model", "tower", "model", "tower", None] if rank_count > 1 else [None, None, None, "model"])

@@ -1,7 +1,7 @@
 """Outside its batches, a job writes to the servers only in `run_once`, which is atomic."""
 
-import contextlib
 import copy
+import functools
 import itertools
 
 import numpy as np
@@ -106,7 +106,8 @@ def test_function_reads_its_writes_and_other_workers_do_not(cluster, name, is_de
         assert model() == [7, 8]
         assert [entry.item() for entry in model.state_dict().values()] == [7, 8]
         assert read_counts(cluster, next(model.parameters()).table.name, 1) == [2]
-        model.load_state_dict(backup)
+        with overwrite_server_rows():
+            model.load_state_dict(backup)
         model.scale_weights(0.5)
 
     with cluster.connect(name) as client:
@@ -338,19 +339,31 @@ def test_load_keeps_a_push_that_precedes_its_commit(cluster, name, monkeypatch):
     assert read_counts(cluster, name, 2) == [1, 7]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the load cannot expect the edit's rounded result")
-def test_load_after_an_edit_keeps_a_push_that_precedes_its_commit(cluster, name, monkeypatch):
-    with pytest.raises(chainps.ConflictError, match="another worker"):
+def test_load_after_an_edit_in_one_call_is_refused(cluster, name, monkeypatch):
+    with pytest.raises(chainps.UnsupportedOperationError, match="two calls of run_once"):
         load_during_a_push(cluster, name, monkeypatch, has_edit=True)
-    assert read_counts(cluster, name, 2) == [3, 7]
+    assert read_counts(cluster, name, 2) == [0, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the process that has loaded checks for pushes")
-def test_load_that_resume_completes_is_whole_or_reports_a_push(cluster, name, monkeypatch):
+def test_load_that_resume_completes_reports_a_push_once(cluster, name, monkeypatch):
     load_during_a_push(cluster, name, monkeypatch, has_crash=True)
-    with contextlib.suppress(chainps.ConflictError), cluster.connect(name) as client:
-        resume(client, {})
-        assert read_counts(cluster, name, 2) == [8, 7]
+    with cluster.connect(name) as client:
+        with pytest.raises(chainps.ConflictError, match="another worker has trained"):
+            resume(client, {})
+        assert not resume(client, {}).is_new
+    assert read_counts(cluster, name, 2) == [1, 7]
+
+
+def test_load_that_resume_completes_needs_no_error_without_other_workers(cluster, name, monkeypatch):
+    for has_crash in (True, False):
+        with monkeypatch.context() as patch, open_attempt(cluster, name) as client:
+            job = resume(client, {"model": (model := CounterPair(client, name, is_dense=False))})
+            train_epoch(job, model)
+            if has_crash:
+                patch.setattr(np, "load", crash_if)
+            state = dict.fromkeys(["remote.weight", "local.weight"], torch.full((1, 1), 7.0))
+            job.run_once("load", functools.partial(model.load_state_dict, state))
+            assert (has_crash, model()) == (False, [7, 7])
 
 
 def test_new_call_before_the_position_keeps_that_position(cluster, name):

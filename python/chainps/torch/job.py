@@ -27,6 +27,7 @@ from chainps.torch.loop_tracker import track_calling_loop
 from chainps.torch.padding import mask_gradients
 from chainps.torch.parameter import ServerParameter, list_live_parameters, select_server_parameters
 from chainps.torch.ranks import find_wrapper_group
+from chainps.torch.trainers import count_other_trainers
 
 
 def resume(
@@ -108,6 +109,7 @@ class Job:
         client._own_workers.update(record.worker_hashes)
         client._native.sync(None)  # Pulls then have the writes of an interrupted `run_once`.
         self._record, self._table = record, client.get_table(JOB_PREFIX + self.name)._native
+        self._finish_commit(self._check_completed_loads)
         self._earlier_schedules = record.schedules
         self._next_base_step = record.schedules[-1].get_end_step() if record.schedules else 0
         make_assignment = functools.partial(make_progress_assignment, self._table, self._ranks.rank)
@@ -206,9 +208,32 @@ class Job:
         self._is_committing = False
         if self._is_before_position:
             self._objects.take_snapshot()
-        self._ranks.gather_results(self._gate.check_commit)  # Another worker's push may have preceded the commit.
+        self._finish_commit(self._gate.check_commit)
         self._gate.commit_checks = []
         return True
+
+    def _finish_commit(self, check_loads: Callable[[], None]) -> None:
+        """Another worker's push may have preceded a commit. Until that is checked, its staging table remains."""
+        try:
+            self._ranks.gather_results(check_loads)
+        except ConflictError:
+            self._drop_staged_writes()  # The conflict is reported once.
+            raise
+        self._drop_staged_writes()
+
+    def _drop_staged_writes(self) -> None:
+        self._record.staged_writes = []
+        if self._store is not None:
+            self._store.drop_staging_tables()
+
+    def _check_completed_loads(self) -> None:
+        names = {name for name, _, kind, _ in self._record.staged_writes if kind.startswith("REPLACE")}
+        for table in self._client.list_tables() if names else ():
+            if table.name in names and count_other_trainers(table):
+                raise ConflictError(
+                    f"another worker has trained {table.name!r} before job {self.name!r} completed its last load, "
+                    "which may therefore be partial; load again in a new run_once(), inside overwrite_server_rows()"
+                )
 
     def _collect_writes(self, function: Callable[[], object]) -> tuple[list[BufferedWrite], set[str]]:
         """Returns the writes of `function`, and the tables whose rows it has loaded. An error undoes its changes."""

@@ -154,10 +154,7 @@ class JobStore:
                 staging._write_region(len(record.staged_writes), file.getvalue())
 
     def _apply_staged_writes(self, record: JobRecord) -> None:
-        """Applies those that a saved `record` lists, each once, and drops the job's staging tables.
-
-        Invariant: a staging table is dropped only by a session that still held the job after the table's creation.
-        """
+        """Applies those that a saved `record` lists, each once. It keeps listing them until their table is dropped."""
         session = self.table.client
         tables = {table.name: table for table in session.list_tables()}
         last_number = int.from_bytes(self._read_region(_APPLIED_WRITE_REGION, _STEP_BYTES), "little")
@@ -170,12 +167,17 @@ class JobStore:
                 write = (tables[name]._native, arrays["ids"], arrays["values"], getattr(_native.WriteKind, kind))
                 progress = _make_assignment(self.table._native, _APPLIED_WRITE_REGION, 0, number)
                 session._native.assign([write, progress], None, convert_timeout(None), _native.PushReceipt())
-        record.staged_writes = []
-        session._assign_without_step([])
+        if record.staging_table not in tables:
+            record.staged_writes = []
         session.sync()  # A checkpoint that has a later push of any rank then also has the writes.
-        for name in tables:
-            if name.startswith(self._get_staging_prefix()):
-                session.drop_table(name)
+
+    def drop_staging_tables(self) -> None:
+        """Invariant: a staging table is dropped only by a session that still held the job after its creation."""
+        session = self.table.client
+        names = [table.name for table in session.list_tables() if table.name.startswith(self._get_staging_prefix())]
+        session._assign_without_step([])
+        for name in names:
+            session.drop_table(name)
 
     def _get_staging_prefix(self) -> str:
         return f"{JOB_PREFIX}.staging/{self.table._native.get_id()}/"
