@@ -205,7 +205,8 @@ def test_two_simultaneous_drains_use_the_whole_grace_period(namespace_cluster):
 
 
 def test_second_server_of_a_scale_down_completes_its_drain(namespace_cluster):
-    start_with_slow_spares(namespace_cluster, spare_count=2)
+    # The copying spare is evicted for a second at times, for its slow link. Three servers must remain even then.
+    start_with_slow_spares(namespace_cluster, spare_count=3)
     stop_server(namespace_cluster, "server-0")
     check_drain_completes(namespace_cluster, "server-1")
 
