@@ -129,6 +129,17 @@ def list_servers(status, state):
     return sorted(server["name"] for server in status["servers"] if server["state"] == state)
 
 
+def is_plan_in_ring_order(status):
+    """Checks that each planned chain is the three servers clockwise from its owner, or their reverse."""
+    ring = status["ring"]
+
+    def list_expected_chains(owner):
+        chain = (ring * 2)[ring.index(owner) :][:3]
+        return chain, chain[::-1]
+
+    return all(entry["planned_members"] in list_expected_chains(entry["owner"]) for entry in status["ranges"])
+
+
 def has_planned_chains(status):
     """Checks that each chain has its planned servers in their positions, and serving substitutes for absent ones."""
     serving = {server["id"] for server in status["servers"] if server["state"] == "serving"}

@@ -8,7 +8,7 @@ import time
 from collections import Counter
 
 import pytest
-from harness import has_planned_chains, list_servers
+from harness import has_planned_chains, is_plan_in_ring_order, list_servers
 
 ROLES = ["head", "middle", "tail"]
 
@@ -35,6 +35,7 @@ def check_crashes(cluster, roles, has_spares, interval_s=0.0, thread_count=1, **
     assert list_servers(status, "serving") == sorted(survivors)
     # A crash moves no token and no survivor, so only the dead servers' replicas are copied.
     assert [entry["owner"] for entry in status["ranges"]] == status["ring"] * 3
+    assert is_plan_in_ring_order(status)
     ids = {server["name"]: server["id"] for server in status["servers"]}
     for index, server in enumerate(status["ring"]):
         assert f"server-{index}" not in survivors or server == ids[f"server-{index}"]

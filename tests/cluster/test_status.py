@@ -2,14 +2,14 @@
 
 import re
 
-from harness import TABLES, get_error, has_planned_chains, list_pids, list_servers, wait_until
+from harness import TABLES, get_error, has_planned_chains, is_plan_in_ring_order, list_pids, list_servers, wait_until
 
 
 def test_status_describes_a_new_cluster(cluster):
     cluster.start("--memory-limit", "64MiB", servers=4, spares=1, ranges=8)
     status = cluster.get_status()
     assert len(status["ranges"]) == 8
-    assert has_planned_chains(status)
+    assert has_planned_chains(status) and is_plan_in_ring_order(status)
     assert list_servers(status, "serving") == ["server-0", "server-1", "server-2", "server-3"]
     assert list_servers(status, "spare") == ["server-4"]
     assert {server["memory_limit_bytes"] for server in status["servers"]} == {64 << 20}
