@@ -144,7 +144,10 @@ LogIndex Joiner::get_safe_index() const {
 void Joiner::check_memory() {
   MemoryUsage usage = server_.memory.get_usage();
   // The save of this replica would replace its files, so a directory above the disk limit still gets its ranges back.
-  if (usage.is_limited_by_disk() && server_.map.has_inherited_replica(server_.id, config_))
+  // With disk durability that includes the files of this process, whose former replica stays in memory during the copy.
+  const bool replaces_own_files = server_.map.durability == Durability::kDisk &&
+                                  std::ranges::count(config_.former_members, server_.id, &FormerMember::server) > 0;
+  if (usage.is_limited_by_disk() && (replaces_own_files || server_.map.has_inherited_replica(server_.id, config_)))
     usage.limit_bytes = usage.configured_limit_bytes;
   if (usage.can_copy_rows()) {
     memory_deadline_.reset();
