@@ -72,6 +72,8 @@ class _OverlaySession:
                     states[indices] = table.get_spec().compute_initial_state()
                 elif kind in STATE_KINDS:
                     states[indices] = values[:, -states.shape[1] :]
+                elif table.get_spec().optimizer.get_name() == "ftrl":  # New values replace the linear terms.
+                    states[indices, table.get_spec().dim :] = -0.0
 
     def list_ids(self, table: _native.Table, timeout: float | None) -> NDArray[np.uint64]:
         written_ids = [write.ids for write in self._writes if write.table.get_id() == table.get_id()]
@@ -125,8 +127,13 @@ class _BufferingSession(_OverlaySession):
                 f"load_state_dict() follows a write to {spec.name!r} in one run_once(), and could erase another "
                 "worker's push; use two calls of run_once(), or load inside overwrite_server_rows()"
             )
-        if kind == WriteKind.REPLACE_STATE and earlier_kinds and spec.optimizer.get_name() == "ftrl":
-            kind, values = WriteKind.ASSIGN_STATE, values[:, spec.get_state_dim() :]
+        kinds = earlier_kinds | {kind}
+        is_conditional = not kinds.isdisjoint([WriteKind.REPLACE, WriteKind.REPLACE_STATE])
+        if spec.optimizer.get_name() == "ftrl" and is_conditional and len({k in STATE_KINDS for k in kinds}) > 1:
+            raise UnsupportedOperationError(
+                f"one run_once() writes both the rows of {spec.name!r} and their FTRL state, and could erase another "
+                "worker's push; use two calls of run_once(), the rows first, or load inside overwrite_server_rows()"
+            )
         ids, indices = np.unique(ids[::-1], return_index=True)  # Of duplicate ids, the last is used.
         self._writes.append(BufferedWrite(table, ids, values[::-1][indices], kind))
 

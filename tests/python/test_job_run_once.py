@@ -345,6 +345,34 @@ def test_load_after_an_edit_in_one_call_is_refused(cluster, name, monkeypatch):
     assert read_counts(cluster, name, 2) == [0, 0]
 
 
+@pytest.mark.parametrize("is_state_first", [False, True])
+@pytest.mark.parametrize("remedy", ["two calls", "overwrite"])
+def test_load_of_rows_and_their_ftrl_state_in_one_call_is_refused(cluster, name, is_state_first, remedy):
+    def load_both():
+        for load in reversed(loads) if is_state_first else loads:
+            load()
+
+    def read_table():
+        return model.table.pull([0]).tolist(), model.table.pull_optimizer_state([0]).tolist()
+
+    with cluster.connect(name) as client:
+        model, snapshots = Embedding(1, 1, client=client, name=name, optimizer=chainps.Ftrl()), []
+        for _ in (job := resume(client, {})).iterate_batches(range(2)):
+            increment_counter(model)
+            if not snapshots:
+                loads = [functools.partial(v.load_state_dict, v.state_dict()) for v in (model, Optimizer(model))]
+            snapshots.append(read_table())
+        with pytest.raises(chainps.UnsupportedOperationError, match="FTRL state"):
+            job.run_once("both", load_both)
+        assert read_table() == snapshots[1]
+        if remedy == "overwrite":
+            with overwrite_server_rows():
+                job.run_once("both", load_both)
+        for index, load in enumerate(loads) if remedy == "two calls" else ():
+            job.run_once(f"load {index}", load)
+        assert read_table() == snapshots[0]
+
+
 def test_load_that_resume_completes_reports_a_push_once(cluster, name, monkeypatch):
     load_during_a_push(cluster, name, monkeypatch, has_crash=True)
     with cluster.connect(name) as client:

@@ -28,6 +28,7 @@ from chainps.torch.padding import mask_gradients
 from chainps.torch.parameter import ServerParameter, list_live_parameters, select_server_parameters
 from chainps.torch.ranks import find_wrapper_group
 from chainps.torch.trainers import count_other_trainers
+from chainps.torch.writes import forget_loaded_state
 
 
 def resume(
@@ -264,6 +265,8 @@ class Job:
         except BaseException:
             self._gate.buffered_loads, self._gate.earlier_loads = None, earlier_loads
             self._gate.rollback_count += 1
+            for parameter in self._list_parameters():
+                forget_loaded_state(parameter.table)
             with contextlib.suppress(Error):  # An object with a new structure cannot be restored.
                 self._objects.restore_snapshot()
                 client.sync()  # Each Dense pulls its values again.
