@@ -96,4 +96,5 @@ def test_two_servers_cannot_share_a_data_directory(cluster):
 def test_default_durability_writes_no_data(cluster):
     cluster.start()
     cluster.run_bench(duration_s=1)
-    assert {path.name for path in cluster.data_directory.glob("servers/*/*") if path.stat().st_size > 0} == {"disk-id"}
+    sizes = {(path.name, path.stat().st_size) for path in cluster.data_directory.glob("servers/*/*")}
+    assert {(name, size) for name, size in sizes if size > 0} == {("disk-id", 17)}

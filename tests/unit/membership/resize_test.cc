@@ -165,6 +165,17 @@ TEST_F(ResizeTest, DrainIsRefusedWithoutEnoughServersOrMemory) {
   EXPECT_THAT(apply_action(ServerAction::kDrainForRestart, make_ids({1})), HasSubstr("no server has the memory"));
 }
 
+TEST_F(ResizeTest, SuccessiveStopDrainsCompleteDownToExactlyThreeServers) {
+  start_cluster(5, 20);
+  for (const ServerId server : make_ids({1, 2})) {
+    EXPECT_EQ(apply_action(ServerAction::kDrainForRestart, {server}), "");
+    finish_copies();
+    EXPECT_EQ(map.count_held_ranges(server), 0);
+    apply_observations({.failures = {{server}}});
+  }
+  EXPECT_THAT(apply_action(ServerAction::kDrainForRestart, make_ids({3})), HasSubstr("2 serving servers would remain"));
+}
+
 TEST_F(ResizeTest, StopDrainMovesTheReplicasThatFitAndOverfillsNoServer) {
   start_cluster(4, 64);
   limits[ServerId{4}] = 0.9;
