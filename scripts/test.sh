@@ -119,6 +119,8 @@ run_sanitizer_tests() {
     trap 'find "$report_directory" -type f -exec cat {} + >&2' EXIT
     # Sanitizers distort the resident memory and the evictions that these suites assert on.
     export GTEST_FILTER='-OverloadTest.*:LargeCallTest.*'
+    # This sweep of a pure function would take minutes. The other tests of its suite run the same code.
+    GTEST_FILTER+=':PlacementHistory.TheSharesAreEvenAfterAnyHistory'
     # UBSan opens a pipe to probe an object's vptr, so without a free descriptor it reports every vptr as invalid.
     [[ $preset != asan ]] || GTEST_FILTER+=':Supervisor.*WithoutAFreeDescriptor'
     run_ctest "$preset" tests --exclude-regex simulation_test "${@:2}"
