@@ -153,7 +153,8 @@ StopOutcome save_model(const fs::path& data_directory, ClusterRecord& record, co
       if (record.has_model()) outcome.status = stop_servers(cluster, record, timeout, server_exits);
     } catch (const Error& error) {
       throw_error(
-          error.get_code(), "the stop is incomplete, so the cluster keeps running: {}{}", error.what(),
+          error.get_code(), "the stop is incomplete, so the cluster keeps running, but may serve no worker: {}{}",
+          error.what(),
           outcome.checkpoint
               ? fmt::format(
                     ". To give up the pushes after the checkpoint {:?}, run 'down --discard', and later 'up --restore'",

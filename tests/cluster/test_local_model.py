@@ -485,6 +485,24 @@ def test_down_fails_if_it_writes_no_output(cluster, tmp_path):
     assert "wrote nothing" in run_down(cluster, "--output", tmp_path / "other", expect_success=False).stderr
 
 
+@pytest.mark.xfail(raises=chainps.TimeoutError, reason="servers leave the service before they find the disk full")
+def test_down_on_a_full_disk_succeeds_or_leaves_a_serving_cluster(namespace_cluster, tmp_path):
+    cluster = Cluster(tmp_path / "small")
+    cluster.data_directory.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=600m", "tmpfs", cluster.data_directory], check=True)
+    try:
+        cluster.start()
+        push_row(cluster)
+        subprocess.run(["dd", "if=/dev/zero", f"of={cluster.data_directory}/filler", "bs=1M"], capture_output=True)
+        command = ["chainps", "down", "--data-dir", cluster.data_directory, "--output", tmp_path / "final"]
+        if subprocess.run(command, capture_output=True, timeout=120).returncode != 0:
+            (cluster.data_directory / "filler").unlink()
+            chainps.connect(cluster.file, timeout=10).close()
+    finally:
+        kill_processes(list_pids(cluster.data_directory))
+        subprocess.run(["umount", "--lazy", cluster.data_directory], check=True)
+
+
 @pytest.mark.parametrize("resource", ["blocks", "inodes"])
 def test_down_on_a_full_disk_writes_its_output_and_reports_no_success(namespace_cluster, tmp_path, resource):
     cluster = Cluster(tmp_path / "small")
