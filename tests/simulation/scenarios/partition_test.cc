@@ -169,7 +169,7 @@ TEST(Partition, TrainingContinuesAfterACrashOnTheEvictedSideOfACut) {
         std::erase_if(evicted, std::bind_front(&ClusterMap::is_available, &scenario.cluster.get_map()));
         return evicted.size() >= 4;
       });
-      scenario.train_for(scenario.scheduler.get_random().draw_duration(0s, 500ms));
+      scenario.train_for(scenario.scheduler.get_random().draw_duration(1ms, 500ms));
       scenario.cluster.get_server(evicted[crashed_index])
           .crash(scenario.scheduler.get_random().draw_boolean() ? CrashKind::kPowerLoss : CrashKind::kProcessExit);
       for (int round = 0; round < 10; ++round) {
