@@ -42,9 +42,9 @@ std::vector<uint64_t> CheckpointVerifier::run_job(bool reads_files) {
     for (const ShareResponse::FinishedPart& part : local.finished_parts) coordinator.record_finished_part(part);
     if (const auto part = local.find_unheld_part(plan.unheld_parts)) {
       throw_error(StatusCode::kDataLoss, "{}; nor has this machine{}", coordinator.describe_unheld_part(*part),
-                  local.file_error.empty()
-                      ? fmt::format(", which lacks {}", get_range_file_name(manifest_.id, manifest_.ranges[*part][0]))
-                      : fmt::format(" ({})", local.file_error));
+                  local.file_error.empty() ? fmt::format(", which lacks {}/{}", location_,
+                                                         get_range_file_name(manifest_.id, manifest_.ranges[*part][0]))
+                                           : fmt::format(" ({})", local.file_error));
     }
     const std::string error = local.load_error.empty() ? coordinator.describe_load_error() : local.load_error;
     if (!error.empty()) throw_error(StatusCode::kIoError, "cannot verify {:?}: {}", location_, error);
