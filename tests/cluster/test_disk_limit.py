@@ -268,12 +268,13 @@ def test_full_server_has_space_for_local_checkpoints_a_stop_and_a_restart(namesp
             row_count += 1000
     assert row_count * DIM * 4 >= 82 * 2**20  # Over a fifth of the disk.
 
+    def is_new(status, directories):  # The manager that answers may not have read the first checkpoint yet.
+        return "checkpoint" in status and status["checkpoint"]["directory"] not in directories
+
     def wait_for_checkpoints(count):
         directories = set()
         while len(directories) < count:
-            status = cluster.wait_for_status(
-                lambda status: status["checkpoint_error"] or status["checkpoint"]["directory"] not in directories
-            )
+            status = cluster.wait_for_status(lambda status: status["checkpoint_error"] or is_new(status, directories))
             assert status["checkpoint_error"] is None
             directories.add(status["checkpoint"]["directory"])
 
