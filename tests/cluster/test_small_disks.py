@@ -161,7 +161,7 @@ def test_rows_that_leave_no_space_for_a_second_snapshot_are_refused(namespace_cl
             client.push({first: (None, gradients)})
             with pytest.raises(chainps.ResourceExhaustedError, match="--disk-limit"):
                 client.push({second: (None, gradients)})
-    report_failed_write(cluster)
+    check_no_write_failed(cluster)
 
 
 def test_pushes_wait_while_another_program_has_the_space_of_a_snapshot(namespace_cluster):
