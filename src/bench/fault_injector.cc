@@ -91,12 +91,14 @@ bool FaultInjector::begin_next_faults(double time_s) {
     std::list<Victim> victims = list_candidates(fault, *status);
     victims.remove_if(
         [&](const Victim& victim) { return find_element(chosen, victim.name, &Victim::name) != nullptr; });
-    if (victims.size() < fault.count) {
+    const size_t victim_count =
+        fault.target == FaultTarget::kDomain ? std::max<size_t>(victims.size(), 1) : fault.count;
+    if (victims.size() < victim_count) {
       if (time_s < at_s + kTargetTimeoutSeconds) break;
       record_missing_target(fault);
       continue;
     }
-    victims.resize(fault.count);
+    victims.resize(victim_count);
     fault.at_s = time_s;
     for (Victim& victim : victims) victim.fault = fault;
     record_fault(fault, victims);
@@ -130,10 +132,12 @@ std::list<FaultInjector::Victim> FaultInjector::list_candidates(const Fault& fau
 
 std::vector<std::string> FaultInjector::list_target_nodes(const Fault& fault, const StatusResponse& status,
                                                           const std::set<std::string>& failed_names) {
-  if (fault.target != FaultTarget::kManager && fault.target != FaultTarget::kEtcdLeader) {
+  if (fault.targets_servers()) {
     if (!busiest_range_index_) busiest_range_index_ = find_busiest_range(*initial_status_, status);
-    return list_target_servers(status.map, fault.target, fault.target_index.value_or(*busiest_range_index_),
-                               failed_names);
+    const size_t range_index = fault.target_index.value_or(*busiest_range_index_);
+    if (fault.target == FaultTarget::kDomain)
+      return list_domain_servers(status.map, fault.count, range_index, failed_names);
+    return list_target_servers(status.map, fault.target, range_index, failed_names);
   }
   const NodeRole role = fault.target == FaultTarget::kManager ? NodeRole::kManager : NodeRole::kEtcd;
   std::vector<std::string> names;

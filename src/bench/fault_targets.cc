@@ -55,4 +55,23 @@ std::vector<std::string> list_target_servers(const ClusterMap& map, FaultTarget 
   return names;
 }
 
+std::vector<std::string> list_domain_servers(const ClusterMap& map, size_t domain_count, size_t range_index,
+                                             const std::set<std::string>& failed_names) {
+  std::vector<std::string> domains;
+  const auto add_domain = [&](const ServerRecord& server) {
+    if (!failed_names.contains(server.info.name) && !contains_value(domains, server.info.failure_domain))
+      domains.push_back(server.info.failure_domain);
+  };
+  for (const ServerId member : map.ranges[range_index % map.ranges.size()].members)
+    add_domain(*map.find_server(member));
+  std::ranges::for_each(map.servers, add_domain);
+  if (domains.size() <= domain_count) return {};
+  domains.resize(domain_count);
+  std::set<std::string> names;  // The map may list a restarted server together with its predecessor.
+  for (const ServerRecord& server : map.servers) {
+    if (contains_value(domains, server.info.failure_domain)) names.insert(server.info.name);
+  }
+  return {names.begin(), names.end()};
+}
+
 }  // namespace chainps::bench

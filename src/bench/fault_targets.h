@@ -18,4 +18,10 @@ size_t find_busiest_range(const StatusResponse& earlier, const StatusResponse& c
 std::vector<std::string> list_target_servers(const ClusterMap& map, FaultTarget target, size_t range_index,
                                              const std::set<std::string>& failed_names);
 
+/// Returns the names of all servers and spares of `domain_count` failure domains, beginning with those of the chain of
+/// the range at `range_index`, head first. Servers in `failed_names` count as removed. Returns nothing unless another
+/// domain remains.
+std::vector<std::string> list_domain_servers(const ClusterMap& map, size_t domain_count, size_t range_index,
+                                             const std::set<std::string>& failed_names);
+
 }  // namespace chainps::bench

@@ -95,8 +95,7 @@ void check_table(const std::filesystem::path& cluster_file, const BenchTable& ta
 size_t count_surviving_servers(const Workload& workload, const History& history) {
   std::set<std::string> failed_names;
   for (const auto& [fault, victim_names, workers] : history.faults) {
-    if (fault.is_permanent() && fault.target <= FaultTarget::kCopySource)
-      failed_names.insert(victim_names.begin(), victim_names.end());
+    if (fault.is_permanent() && fault.targets_servers()) failed_names.insert(victim_names.begin(), victim_names.end());
   }
   return workload.server_count + workload.spare_count - failed_names.size();
 }

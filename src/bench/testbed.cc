@@ -39,6 +39,7 @@ void Testbed::start_cluster(const Workload& workload, bool pins_servers) {
   options.min_failure_timeout_ms = workload.min_failure_timeout_ms;
   options.range_count = workload.range_count;
   options.replica_count = workload.replica_count;
+  options.failure_domain_count = workload.failure_domain_count;
   options.thread_count = workload.server_thread_count;
   // No fault stops a server in order, so the size of the disk need not limit a workload.
   if (workload.durability == Durability::kMemory) options.server_arguments = {"--no-save"};

@@ -20,8 +20,8 @@ enum class Distribution { kZipf, kUniform };
 enum class Phase { kSpread, kAligned };
 
 constexpr std::string_view kActionNames[] = {"kill", "restart", "pause", "isolate"};
-constexpr std::string_view kTargetNames[] = {"head",        "middle",  "tail",        "joiner",
-                                             "copy_source", "manager", "etcd_leader", "workers"};
+constexpr std::string_view kTargetNames[] = {"head",    "middle",      "tail",    "joiner", "copy_source",
+                                             "manager", "etcd_leader", "workers", "domain"};
 constexpr std::string_view kOptimizerNames[] = {"sgd", "adagrad", "rowwise_adagrad", "adam", "ftrl"};
 constexpr std::string_view kDistributionNames[] = {"zipf", "uniform"};
 constexpr std::string_view kKeyLayoutNames[] = {"sequential", "hashed", "strided"};
@@ -70,6 +70,7 @@ TableWorkload read_tensor(TomlReader& reader, const Workload& workload) {
 
 uint32_t get_max_victim_count(FaultTarget target, const Workload& workload) {
   if (target == FaultTarget::kWorkers) return workload.worker_count;
+  if (target == FaultTarget::kDomain) return workload.failure_domain_count - 1;
   if (target == FaultTarget::kManager || target == FaultTarget::kEtcdLeader) return kLocalManagerCount;
   return target <= FaultTarget::kTail ? workload.replica_count : workload.server_count + workload.spare_count;
 }
@@ -78,6 +79,8 @@ Fault read_fault(TomlReader& reader, const Workload& workload) {
   Fault fault{.at_s = reader.read_float("at_s", 0, workload.duration_s),
               .action = reader.read_enum<FaultAction>("action", kActionNames),
               .target = reader.read_enum<FaultTarget>("target", kTargetNames)};
+  if (fault.target == FaultTarget::kDomain && workload.failure_domain_count < 2)
+    reader.reject_value("target", "requires failure_domains = 2 or more");
   fault.count = reader.read_integer("count", 1, get_max_victim_count(fault.target, workload), 1);
   fault.duration_s = reader.read_float("duration_s", 0, kMaxSeconds, 0);
   reader.reject_unknown_keys();
@@ -93,6 +96,7 @@ void read_cluster_keys(TomlReader& reader, Workload& workload) {
                                                         kMaxFailureTimeoutMs, workload.min_failure_timeout_ms);
   workload.spare_count = reader.read_integer("spare_servers", 0, kMaxSpareCount, 0);
   workload.range_count = reader.read_integer("ranges", 1, kMaxRangeCount, workload.range_count);
+  workload.failure_domain_count = reader.read_integer("failure_domains", 1, workload.server_count, 0);
   workload.server_thread_count =
       reader.read_integer("server_threads", 1, kMaxServerThreadCount, workload.server_thread_count);
 }

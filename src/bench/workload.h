@@ -32,7 +32,17 @@ struct TableWorkload {
 };
 
 enum class FaultAction : uint8_t { kKill, kRestart, kPause, kIsolate };
-enum class FaultTarget : uint8_t { kHead, kMiddle, kTail, kJoiner, kCopySource, kManager, kEtcdLeader, kWorkers };
+enum class FaultTarget : uint8_t {
+  kHead,
+  kMiddle,
+  kTail,
+  kJoiner,
+  kCopySource,
+  kManager,
+  kEtcdLeader,
+  kWorkers,
+  kDomain
+};
 
 std::string_view get_action_name(FaultAction action);
 std::string_view get_target_name(FaultTarget target);
@@ -41,12 +51,15 @@ struct Fault {
   double at_s = 0;
   FaultAction action{};
   FaultTarget target{};
-  uint32_t count = 1;
+  uint32_t count = 1;  // Of processes, or of failure domains for kDomain.
   double duration_s = 0;
   /// Selects the range and the manager, modulo their number. Without it: the busiest range and the first manager.
   std::optional<uint32_t> target_index;
   bool waits_for_repair = false;  // Postponed until earlier faults have ended and the cluster is healthy.
 
+  [[nodiscard]] bool targets_servers() const {
+    return target <= FaultTarget::kCopySource || target == FaultTarget::kDomain;
+  }
   [[nodiscard]] bool is_permanent() const {
     return action == FaultAction::kKill || (action != FaultAction::kRestart && duration_s == 0);
   }
@@ -61,7 +74,8 @@ struct Workload {
   uint32_t spare_count = 0;
   uint32_t range_count = 64;
   uint32_t replica_count = 3;
-  uint32_t server_thread_count = 0;  // 0: the servers' default, or 1 if they are pinned.
+  uint32_t failure_domain_count = 0;  // 0: all servers share one.
+  uint32_t server_thread_count = 0;   // 0: the servers' default, or 1 if they are pinned.
   Encryption encryption = Encryption::kRemote;
   Durability durability = Durability::kMemory;
   uint32_t min_failure_timeout_ms = kDefaultMinFailureTimeoutMs;

@@ -21,6 +21,7 @@ struct LocalClusterOptions {
   uint32_t spare_count = 0;
   uint32_t range_count = 64;
   uint32_t replica_count = 3;
+  uint32_t failure_domain_count = 0;  // Servers and spares take these in turn. 0: all share that of the host.
   bool shuffles_tokens = false;
   std::optional<uint32_t> min_failure_timeout_ms;  // Empty: that of the cluster file.
   uint32_t thread_count = 0;                       // Per server. 0: by the machine's cores.

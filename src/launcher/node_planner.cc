@@ -128,6 +128,8 @@ ProcessSpec make_process_spec(const fs::path& cluster_file, const LocalClusterOp
                  {"--name=" + node.name, "--listen=" + node.address, fmt::format("--threads={}", thread_count),
                   fmt::format("--memory-limit={}", choose_memory_limit(options))});
   if (options.disk_limit_bytes > 0) command.push_back(fmt::format("--disk-limit={}", options.disk_limit_bytes));
+  if (options.failure_domain_count > 0)
+    command.push_back(fmt::format("--failure-domain=domain-{}", index % options.failure_domain_count));
   if (node.is_spare) command.emplace_back("--spare");
   command.insert(command.end(), options.server_arguments.begin(), options.server_arguments.end());
   const std::vector<int>& cpus = options.server_cpus;

@@ -49,6 +49,14 @@ def test_fault_of_a_server_and_of_workers(tmp_path, action):
     assert worker_fault["victims"] == ["worker-0", "worker-1"]
 
 
+def test_loss_of_a_failure_domain_kills_its_servers_and_spares(tmp_path):
+    fault = {"at_s": 0.3, "action": "kill", "target": "domain"}
+    report = run_bench(tmp_path, servers=6, spare_servers=3, failure_domains=3, faults=[fault])
+    indexes = sorted(int(name.removeprefix("server-")) for name in report["faults"][0]["victims"])
+    assert indexes in ([0, 3, 6], [1, 4, 7], [2, 5, 8])
+    assert report["healthy"]
+
+
 def test_fault_without_a_target_fails_the_run(tmp_path):
     report = run_bench(tmp_path, expect_success=False, faults=[{"at_s": 0.5, "action": "kill", "target": "joiner"}])
     (error,) = report["errors"]

@@ -37,6 +37,10 @@ TEST(Workload, ErrorsNameTheKey) {
   expect_rejection(kRequiredKeys + kTable + kTable, "another table");
   expect_rejection(kRequiredKeys + "[[tables]]\nname = 'a'\nrows = 5\ndim = 1\nrows_per_step = 6\n", "rows_per_step");
   expect_rejection(kRequiredKeys + kTable + "[[faults]]\nat_s = 3\naction = 'kill'\ntarget = 'head'\n", "at_s");
+  expect_rejection(kRequiredKeys + "failure_domains = 5\n" + kTable, "failure_domains");
+  const std::string domain_fault = "[[faults]]\nat_s = 1\naction = 'kill'\ntarget = 'domain'\n";
+  expect_rejection(kRequiredKeys + kTable + domain_fault, "failure_domains");
+  expect_rejection(kRequiredKeys + "failure_domains = 2\n" + kTable + domain_fault + "count = 2\n", "count");
   expect_rejection(kRequiredKeys, "[[tables]]");
   EXPECT_THROW(make_workload({"workers"}), Error);
 }
