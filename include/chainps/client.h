@@ -16,6 +16,7 @@
 namespace chainps {
 
 class ClientCore;
+struct PushGuard;
 struct TableHandle;
 
 /// A sparse table or a dense tensor. Immutable, cheap to copy, and valid for every client of its cluster.
@@ -59,6 +60,7 @@ struct TablePush {
   std::span<const float> values;       // ids.size() rows of dim values.
   std::optional<float> learning_rate;  // Replaces the optimizer's for this push.
   WriteKind kind = WriteKind::kDefault;
+  std::shared_ptr<PushGuard> guard = {};  // Set by ShardLease. The whole push takes effect only while the lease lasts.
 };
 
 struct PushOptions {
@@ -162,6 +164,10 @@ class Client {
   /// Flushes, then waits until every push that was acknowledged to any worker before the call is visible.
   void sync(Timeout timeout = {});
   Future sync_async(Completion completion = {});
+
+  /// For ShardQueue: completes or discards a worker's pending pushes. If it is alive, it resends the discarded ones
+  /// whose guards still hold.
+  void fence_worker(uint64_t worker_hash, Timeout timeout = {});
 
   /// Flushes and ends the session. Even if it throws, the client is closed, incomplete calls end with kClosed, and no
   /// acknowledged push is lost. Idempotent.

@@ -10,6 +10,7 @@
 namespace chainps {
 
 enum class CallId : uint64_t;
+struct PushGuard;
 
 /// What the threads of a client share about one call.
 struct CallState {
@@ -18,6 +19,7 @@ struct CallState {
   std::optional<uint64_t> fingerprint;  // Of a push's arguments. Unknown for the push of an earlier process.
   size_t byte_count = 0;                // Counts against ClientOptions::max_pending_bytes.
   bool is_flush = false;
+  std::shared_ptr<PushGuard> guard;
   std::shared_ptr<CallState> original;  // For the repeat of a push that has a completion of its own.
 
   // Written by StepTracker, under the client's mutex.

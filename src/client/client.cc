@@ -66,6 +66,14 @@ PreparedPush prepare_push(const ClientCore& core, const std::vector<TablePush>& 
   const std::vector<PushPart> parts = make_push_parts(core.get_cluster_id(), pushes, kind);
   // Hashing first reads the values sequentially, so that the scattered reads of build_push() hit the cache.
   const Call call = make_call({.fingerprint = compute_fingerprint(parts)}, std::move(completion));
+  for (const TablePush& push : pushes) {
+    if (!push.guard) continue;
+    if (call->guard || core.get_options().atomicity != Atomicity::kPush) {
+      throw Error(StatusCode::kInvalidArgument,
+                  R"(a push may belong to one shard, and then requires atomicity "push")");
+    }
+    call->guard = push.guard;
+  }
   std::vector<Buffer> fragments = build_push(*core.get_range_index(), parts);
   for (const Buffer& fragment : fragments) call->byte_count += fragment.size() + kRequestOverheadBytes;
   return {call, std::move(fragments)};
@@ -268,7 +276,8 @@ void Client::assign_optimizer_state(const std::vector<TablePush>& pushes, const 
 
 void Client::assign_without_step(const std::vector<TablePush>& pushes, Timeout timeout) {
   const Deadline deadline = core_->begin_blocking_call(timeout);
-  PushWithoutStepCommand command{prepare_push(*core_, pushes, SectionKind::kAssign, {}).fragments};
+  PreparedPush push = prepare_push(*core_, pushes, SectionKind::kAssign, {});
+  PushWithoutStepCommand command{std::move(push.fragments), push.call->guard};
   run_command(*core_, "a write", deadline, std::move(command), collect_tables(pushes));
 }
 
@@ -302,6 +311,10 @@ void Client::sync(Timeout timeout) {
 
 Future Client::sync_async(Completion completion) {
   return {core_, start_flush(*core_, SyncCommand{}, core_->make_deadline({}), std::move(completion))};
+}
+
+void Client::fence_worker(uint64_t worker_hash, Timeout timeout) {
+  run_command(*core_, "fence_worker", core_->begin_blocking_call(timeout), FenceWorkerCommand{WorkerId{worker_hash}});
 }
 
 void Client::close(Timeout timeout) { core_->close(timeout); }

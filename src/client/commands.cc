@@ -12,16 +12,16 @@ struct CommandStarter {
   }
 
   void operator()(PushCommand& command) const {
-    session.push(std::move(command.fragments), call->step, make_completion(call));
+    session.push(std::move(command.fragments), call->step, make_completion(call), call->guard);
   }
 
   void operator()(PushWithoutStepCommand& command) const {
-    call->id = session.push_without_step(std::move(command.fragments), make_completion(call));
+    call->id = session.push_without_step(std::move(command.fragments), make_completion(call), command.guard);
   }
 
   void operator()(PushPullCommand& command) const {
     command.pull->id = session.push_pull(std::move(command.fragments), call->step, make_completion(call),
-                                         std::move(command.plan), make_completion(command.pull));
+                                         std::move(command.plan), make_completion(command.pull), call->guard);
   }
 
   void operator()(PullAfterPushCommand& command) const {
@@ -35,6 +35,10 @@ struct CommandStarter {
   void operator()(FlushCommand /*command*/) const { call->id = session.flush(make_completion(call)); }
   void operator()(SyncCommand /*command*/) const { call->id = session.sync(make_completion(call)); }
   void operator()(CloseCommand /*command*/) const { call->id = session.close(make_completion(call)); }
+
+  void operator()(FenceWorkerCommand command) const {
+    call->id = session.fence_worker(command.worker, make_completion(call));
+  }
 
   void operator()(const TablesCommand& command) const {
     const auto store_records = [output = command.records, completion = make_completion(call)](

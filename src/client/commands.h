@@ -24,6 +24,7 @@ struct PushCommand {
 
 struct PushWithoutStepCommand {
   std::vector<Buffer> fragments;
+  std::shared_ptr<PushGuard> guard;
 };
 
 /// The command of a push, which also starts the call `pull`.
@@ -42,6 +43,10 @@ struct PullAfterPushCommand {
 struct FlushCommand {};
 struct SyncCommand {};
 struct CloseCommand {};
+
+struct FenceWorkerCommand {
+  WorkerId worker;
+};
 
 struct TablesCommand {
   TableAction action;
@@ -67,9 +72,10 @@ struct ListAnonymousPushesCommand {
   std::map<std::pair<TableId, WorkerId>, uint64_t>* steps;
 };
 
-using SessionCommand = std::variant<PullCommand, PushCommand, PushWithoutStepCommand, PushPullCommand,
-                                    PullAfterPushCommand, FlushCommand, SyncCommand, CloseCommand, TablesCommand,
-                                    CountRowsCommand, ListIdsCommand, ListWorkersCommand, ListAnonymousPushesCommand>;
+using SessionCommand =
+    std::variant<PullCommand, PushCommand, PushWithoutStepCommand, PushPullCommand, PullAfterPushCommand, FlushCommand,
+                 SyncCommand, CloseCommand, FenceWorkerCommand, TablesCommand, CountRowsCommand, ListIdsCommand,
+                 ListWorkersCommand, ListAnonymousPushesCommand>;
 
 /// A call on its way to the I/O thread.
 struct Submission {

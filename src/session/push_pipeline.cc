@@ -42,23 +42,32 @@ PushPipeline::PushPipeline(Router& router, WorkerId worker, OwnerNumber owner, A
       handle_state_(std::move(handle_state)),
       recovery_(router, worker, owner, [this](const Status& status) { handle_recovery(status); }),
       commit_sender_(router),
+      guard_verifier_(router, [this](const Status& status) { handle_guard_verification(status); }),
       heartbeat_timer_(router.get_transport(), [this] { send_heartbeats(); }) {
   recovery_.start_attempt();
   if (is_anonymous(worker)) commit_sender_.keep_heads_connected();
 }
 
 void PushPipeline::submit_push(std::vector<Buffer> fragments, uint64_t step, Completion completion,
-                               ReplyObserver observer) {
+                               ReplyObserver observer, std::shared_ptr<PushGuard> guard) {
   if (!stop_reason_.is_ok()) return completion(stop_reason_);
-  pushes_.emplace_back(*this, std::move(fragments), step, std::move(completion)).observer = std::move(observer);
+  Push& push = pushes_.emplace_back(*this, std::move(fragments), step, std::move(completion));
+  push.observer = std::move(observer);
+  push.guard = std::move(guard);
   advance_window();
 }
 
 void PushPipeline::await_pushes(Completion completion) { submit_push({}, 0, std::move(completion)); }
 
+void PushPipeline::reset_guards() {
+  guard_verifier_.reset();
+  advance_window();
+}
+
 void PushPipeline::stop(const Status& reason) {
   if (stop_reason_.is_ok()) stop_reason_ = reason;
   recovery_.cancel_requests();
+  guard_verifier_.reset();
   while (!pushes_.empty()) {
     pushes_.front().outcome = stop_reason_;
     complete_first_push();
@@ -98,7 +107,26 @@ void PushPipeline::advance_window() {
   }
   is_advancing_ = false;
 
-  while (can_send_next_push()) send_push(pushes_[sent_count_++]);
+  while (can_send_next_push() && apply_guard(pushes_[sent_count_])) send_push(pushes_[sent_count_++]);
+}
+
+bool PushPipeline::apply_guard(Push& push) {
+  if (!push.guard || push.fragments.empty()) return true;
+  if (!guard_verifier_.is_decided(push.guard)) {
+    guard_verifier_.start_verification(push.guard);
+    return false;
+  }
+  if (push.guard->is_violated) push.fragments = build_push(*router_.get_routes().get_range_index(), {});
+  return true;
+}
+
+void PushPipeline::handle_guard_verification(const Status& status) {
+  if (status.code == StatusCode::kDataLoss) return handle_state_(status);
+  if (!status.is_ok() && sent_count_ < pushes_.size() && pushes_[sent_count_].guard) {
+    pushes_[sent_count_].outcome = status;
+    pushes_[sent_count_].fragments.clear();
+  }
+  advance_window();
 }
 
 bool PushPipeline::can_send_next_push() const {
@@ -165,6 +193,7 @@ void PushPipeline::complete_first_push() {
 
 void PushPipeline::start_recovery() {
   for (Push& push : pushes_) push.cancel_requests();
+  guard_verifier_.reset();
   recovery_.start_attempt();
 }
 

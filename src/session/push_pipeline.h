@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "session/commit_sender.h"
+#include "session/push_guard.h"
 #include "session/recovery.h"
 
 namespace chainps {
@@ -18,9 +19,12 @@ class PushPipeline {
   PushPipeline(Router& router, WorkerId worker, OwnerNumber owner, Atomicity atomicity, Completion handle_state);
 
   /// `observer` receives the acknowledgement of each fragment. With `step` 0, the session keeps its last step.
-  void submit_push(std::vector<Buffer> fragments, uint64_t step, Completion completion, ReplyObserver observer = {});
+  void submit_push(std::vector<Buffer> fragments, uint64_t step, Completion completion, ReplyObserver observer = {},
+                   std::shared_ptr<PushGuard> guard = {});
   /// Calls `completion` once every push submitted so far has completed.
   void await_pushes(Completion completion);
+  /// Has the next guarded push read the row of its guard again.
+  void reset_guards();
   void postpone_commits() { commit_sender_.postpone_commits(); }
   [[nodiscard]] std::vector<Buffer> build_flush_requests() const { return commit_sender_.build_flush_requests(); }
   [[nodiscard]] const Ballot& get_ballot() const { return recovery_.get_ballot(); }
@@ -38,6 +42,7 @@ class PushPipeline {
     bool keeps_last_step = step == 0;
     Completion completion;
     ReplyObserver observer;
+    std::shared_ptr<PushGuard> guard;
     uint64_t sequence = 0;               // 0 until the push is sent under the current ballot.
     Status outcome;                      // While there are fragments, a refusal that recovery may still overrule.
     std::optional<Duration> start_time;  // Set when its first large fragment is sent. A recovery keeps it.
@@ -48,6 +53,9 @@ class PushPipeline {
   [[nodiscard]] bool is_active() const { return is_open_ && stop_reason_.is_ok() && !recovery_.has_pending_requests(); }
   void advance_window();
   [[nodiscard]] bool can_send_next_push() const;
+  /// Returns false if `push` must wait for the row of its guard.
+  bool apply_guard(Push& push);
+  void handle_guard_verification(const Status& status);
   void send_push(Push& push);
   void send_fragment(Push& push, const Buffer& fragment);
   void commit_push(const Push& push);
@@ -63,6 +71,7 @@ class PushPipeline {
   Completion handle_state_;
   Recovery recovery_;
   CommitSender commit_sender_;
+  GuardVerifier guard_verifier_;
   std::deque<Push> pushes_;
   size_t sent_count_ = 0;  // The length of the prefix of pushes_ that needs no sending under the current ballot.
   uint64_t last_sequence_ = 0;

@@ -1,12 +1,14 @@
 #include "session/session.h"
 
 #include "base/test_hooks.h"
+#include "session/backoff.h"
 #include "session/session_compaction.h"
 
 namespace chainps {
 namespace {
 /// Compaction only saves space, and a manager can do it later, so it neither fails nor long delays close().
 constexpr Duration kCompactionTimeout = 1s;
+constexpr Backoff kFenceBackoff{1ms, 20ms};
 }  // namespace
 
 Session::Session(Transport& transport, SessionOptions options, Completion open_completion)
@@ -42,15 +44,18 @@ CallId Session::request_tables(TableAction action, const TableSpec& spec, Tables
   });
 }
 
-void Session::push(std::vector<Buffer> fragments, uint64_t step, Completion completion) {
+void Session::push(std::vector<Buffer> fragments, uint64_t step, Completion completion,
+                   std::shared_ptr<PushGuard> guard) {
   if (!stop_reason_.is_ok()) return completion(stop_reason_);
   if (reporter_) reporter_->measure_push(completion);
-  pipeline_->submit_push(std::move(fragments), step, std::move(completion));
+  pipeline_->submit_push(std::move(fragments), step, std::move(completion), {}, std::move(guard));
 }
 
-CallId Session::push_without_step(std::vector<Buffer> fragments, Completion completion) {
-  return start_call(std::move(completion),
-                    [&](CallId call) { pipeline_->submit_push(std::move(fragments), 0, continue_call(call, {})); });
+CallId Session::push_without_step(std::vector<Buffer> fragments, Completion completion,
+                                  std::shared_ptr<PushGuard> guard) {
+  return start_call(std::move(completion), [&](CallId call) {
+    pipeline_->submit_push(std::move(fragments), 0, continue_call(call, {}), {}, std::move(guard));
+  });
 }
 
 CallId Session::pull(PullPlan plan, Completion completion) {
@@ -66,7 +71,7 @@ CallId Session::pull(PullPlan plan, Completion completion) {
 }
 
 CallId Session::push_pull(std::vector<Buffer> fragments, uint64_t step, Completion push_completion, PullPlan plan,
-                          Completion pull_completion) {
+                          Completion pull_completion, std::shared_ptr<PushGuard> guard) {
   if (!stop_reason_.is_ok()) push_completion(stop_reason_);
   if (reporter_) {
     reporter_->measure_push(push_completion);
@@ -76,18 +81,42 @@ CallId Session::push_pull(std::vector<Buffer> fragments, uint64_t step, Completi
     auto owned_pull = std::make_unique<PullCall>(*router_, continue_call(call, {}), std::move(plan));
     PullCall* pull = owned_pull.get();  // Valid while calls_ contains `call`.
     calls_.at(call).range_call = std::move(owned_pull);
-    pull->fuse_reads(fragments);
+    if (!guard) pull->fuse_reads(fragments);  // A preview must not show a push that its guard then discards.
 
     auto complete_push = [push_completion = std::move(push_completion),
                           start_pull = continue_call(call, [pull](CallId) { pull->start(); })](const Status& status) {
       push_completion(status);
       start_pull(status);
     };
-    pipeline_->submit_push(std::move(fragments), step, std::move(complete_push),
-                           [this, call, pull](const Reply& reply) {
-                             if (calls_.contains(call)) pull->handle_fused_reply(reply);
-                           });
+    pipeline_->submit_push(
+        std::move(fragments), step, std::move(complete_push),
+        [this, call, pull](const Reply& reply) {
+          if (calls_.contains(call)) pull->handle_fused_reply(reply);
+        },
+        std::move(guard));
   });
+}
+
+CallId Session::fence_worker(WorkerId worker, Completion completion) {
+  return start_call(std::move(completion), [&](CallId call) {
+    if (worker == worker_) {  // A second recovery by this client could share a ballot with that of the pipeline.
+      pipeline_->reset_guards();
+      return flush_pushes(call, {});
+    }
+    std::unique_ptr<Recovery>& recovery = calls_.at(call).recovery;
+    recovery = std::make_unique<Recovery>(*router_, worker, kNoOwner,
+                                          [this, call](const Status& status) { handle_fence_attempt(call, status); });
+    recovery->start_attempt();
+  });
+}
+
+void Session::handle_fence_attempt(CallId call, const Status& status) {
+  if (status.code == StatusCode::kConflict) {
+    Recovery& recovery = *calls_.at(call).recovery;
+    return recovery.start_attempt(kFenceBackoff.draw_delay(transport_, recovery.get_attempt_count()));
+  }
+  // The records of an anonymous worker are deleted only once its pushes are decided, and it can then stage no other.
+  finish_call(call, status.code == StatusCode::kNotFound ? Status{} : status);
 }
 
 CallId Session::flush(Completion completion) {

@@ -59,14 +59,16 @@ class Session {
 
   /// kOk means acknowledged. kResourceExhausted, kNotFound and kInvalidArgument mean that no row has changed (with
   /// Atomicity::kPush). After any other status the outcome is unknown.
-  void push(std::vector<Buffer> fragments, uint64_t step, Completion completion);
+  void push(std::vector<Buffer> fragments, uint64_t step, Completion completion, std::shared_ptr<PushGuard> guard = {});
   /// Like push(), but the session keeps its last step. Finishing the call early does not withdraw the push.
-  CallId push_without_step(std::vector<Buffer> fragments, Completion completion);
+  CallId push_without_step(std::vector<Buffer> fragments, Completion completion, std::shared_ptr<PushGuard> guard = {});
   CallId pull(PullPlan plan, Completion completion);
   /// Pushes, and pulls rows that reflect the push, with shared requests where possible. Returns the pull, which
   /// completes after the push and fails if that does. Without `fragments`, the pull follows the earlier pushes.
   CallId push_pull(std::vector<Buffer> fragments, uint64_t step, Completion push_completion, PullPlan plan,
-                   Completion pull_completion);
+                   Completion pull_completion, std::shared_ptr<PushGuard> guard = {});
+  /// Decides the pending pushes of `worker`, whose later pushes then verify their guards. It may be this worker.
+  CallId fence_worker(WorkerId worker, Completion completion);
   CallId flush(Completion completion);
   CallId sync(Completion completion);
   /// Runs a RangeCall, whose constructor receives `arguments` after the router and the completion.
@@ -87,6 +89,7 @@ class Session {
   struct Call {
     Completion completion;
     std::unique_ptr<RangeCall> range_call;
+    std::unique_ptr<Recovery> recovery;
     uint64_t manager_call_id = 0;
     bool changes_catalog = false;  // Whether that manager call does.
   };
@@ -95,6 +98,7 @@ class Session {
   void request_owner(CallId call);
   void open_pipeline(CallId call, const OpenSessionResponse& response);
   void handle_pipeline_state(CallId open_call, const Status& status);
+  void handle_fence_attempt(CallId call, const Status& status);
   void flush_pushes(CallId call, const Continuation& next);
   void delete_records(CallId call, const Continuation& next);
   void compact_records(CallId call);
