@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,11 +18,16 @@ inline constexpr uint64_t kMaxTensorElements = uint64_t{1} << 40;
 
 enum class OptimizerKind : uint32_t { kSgd = 0, kAdagrad = 1, kRowWiseAdagrad = 2, kAdam = 3, kFtrl = 4 };
 
+/// kL2 adds weight_decay * value to the gradient. kDecoupled multiplies the value by 1 - learning_rate * weight_decay.
+enum class WeightDecayMode : uint32_t { kL2 = 0, kDecoupled = 1 };
+
 /// The update rule of a table. An optimizer ignores the fields that do not name it.
 ///
 /// Valid input never produces NaN or infinity: values and state saturate at the largest float32, an `epsilon` below
 /// 2^-63 acts as 2^-63, and ftrl, which divides by the learning rate, skips a step whose learning rate is 0.
 struct Optimizer {
+  static constexpr std::array kEarlierFieldCounts = {9, 9, 9};  // For the stored formats.
+
   OptimizerKind kind = OptimizerKind::kSgd;
   float learning_rate = 0.01F;
   float epsilon = 0;              // adagrad, rowwise_adagrad, adam
@@ -30,6 +37,9 @@ struct Optimizer {
   float l1 = 0;                   // ftrl
   float l2 = 0;                   // ftrl
   float beta = 0;                 // ftrl
+  /// As in FBGEMM, a step decays only its own row, and adam is always decoupled. ftrl requires 0.
+  float weight_decay = 0;
+  WeightDecayMode weight_decay_mode = WeightDecayMode::kL2;  // sgd, adagrad, rowwise_adagrad
 
   static Optimizer make_sgd(float learning_rate);
   static Optimizer make_adagrad(float learning_rate, float epsilon = 1e-10F, float initial_accumulator = 0);
@@ -64,13 +74,39 @@ struct Initializer {
   bool operator==(const Initializer&) const = default;
 };
 
+/// What a push does with gradients for new ids while a server is at its memory limit.
+enum class MemoryLimitAction : uint32_t {
+  kFail = 0,  // The whole push fails with kResourceExhausted.
+  kSkip = 1,  // Those gradients are discarded, and the rest of the push is applied.
+};
+
+inline constexpr double kMinTtlSeconds = 1;
+inline constexpr double kMaxTtlSeconds = 1e9;
+inline constexpr uint32_t kMaxMinPushCount = 65535;
+
+/// When a sparse table creates and removes rows. By default nothing is removed and no gradient is discarded.
+struct RowPolicy {
+  /// A row is removed some time after it has gone this long without a write. Pulls and downtime do not count.
+  std::optional<double> ttl_s;
+  /// Each range removes its least recently written rows while it has more than its share of this number.
+  std::optional<uint64_t> max_row_count;
+  /// An id gets a row with this many pushes of gradients. The gradients of the earlier ones are discarded.
+  uint32_t min_push_count = 1;
+  MemoryLimitAction on_memory_limit = MemoryLimitAction::kFail;
+
+  bool operator==(const RowPolicy&) const = default;
+};
+
 /// The definition of a table. A dense tensor is a table whose row i holds elements [i * dim, (i + 1) * dim).
 struct TableSpec {
+  static constexpr std::array kEarlierFieldCounts = {5, 5, 5};  // For the stored formats.
+
   std::string name;
   uint32_t dim = 0;
   Optimizer optimizer;
   Initializer initializer;
   std::vector<uint64_t> tensor_shape;  // Empty for a sparse table.
+  RowPolicy row_policy;
 
   bool operator==(const TableSpec&) const = default;
 };

@@ -46,6 +46,10 @@ Status validate_name_encoding(const std::string& name) {
 }
 
 Status validate_optimizer(const Optimizer& optimizer) {
+  if (optimizer.kind == OptimizerKind::kFtrl && optimizer.weight_decay != 0) {
+    return make_status(kInvalid, "weight_decay must be 0 for ftrl, which has l2 instead, got {}",
+                       optimizer.weight_decay);
+  }
   return get_first_error({
       validate_count("optimizer kind", to_underlying(optimizer.kind), 0, to_underlying(OptimizerKind::kFtrl)),
       validate_learning_rate(optimizer.learning_rate),
@@ -56,6 +60,23 @@ Status validate_optimizer(const Optimizer& optimizer) {
       validate_non_negative("l1", optimizer.l1),
       validate_non_negative("l2", optimizer.l2),
       validate_non_negative("beta", optimizer.beta),
+      validate_non_negative("weight_decay", optimizer.weight_decay),
+      validate_count("weight_decay_mode", to_underlying(optimizer.weight_decay_mode), 0,
+                     to_underlying(WeightDecayMode::kDecoupled)),
+  });
+}
+
+Status validate_row_policy(const TableSpec& spec) {
+  const RowPolicy& policy = spec.row_policy;
+  if (!spec.tensor_shape.empty() && policy != RowPolicy{}) {
+    return make_status(kInvalid, "{:?} is a dense tensor, which cannot have a row_policy", spec.name);
+  }
+  return get_first_error({
+      validate_interval("ttl_s", policy.ttl_s.value_or(kMinTtlSeconds), kMinTtlSeconds, kMaxTtlSeconds),
+      validate_count("max_row_count", policy.max_row_count.value_or(1), 1, INT64_MAX),
+      validate_count("min_push_count", policy.min_push_count, 1, kMaxMinPushCount),
+      validate_count("on_memory_limit", to_underlying(policy.on_memory_limit), 0,
+                     to_underlying(MemoryLimitAction::kSkip)),
   });
 }
 
@@ -156,6 +177,7 @@ Status validate_table_spec(const TableSpec& spec) {
       validate_initializer(spec.initializer),
       validate_count("tensor_shape rank", spec.tensor_shape.size(), 0, kMaxTensorRank),
       validate_tensor_extents(spec.tensor_shape),
+      validate_row_policy(spec),
   });
 }
 

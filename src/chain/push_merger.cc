@@ -14,7 +14,7 @@ constexpr size_t kMaxMergedFragmentCount = 64;
 /// A checkpoint needs unmerged pushes from its first barrier until its files are closed.
 constexpr Duration kSuspensionAfterBarrier = 1s;
 
-/// The sections of one table and learning rate.
+/// The sections of one table, definition and learning rate.
 struct SectionGroup {
   SectionHeader header;
   std::vector<Section> inputs;
@@ -45,12 +45,12 @@ struct SectionGroup {
 };
 
 Buffer merge_fragments(const std::vector<Buffer>& fragments) {
-  boost::container::flat_map<std::pair<TableId, float>, size_t> group_indexes;
+  boost::container::flat_map<std::tuple<TableId, DefinitionVersion, float>, size_t> group_indexes;
   std::vector<SectionGroup> groups;
   for (const Buffer& fragment : fragments) {
     for_each_section(fragment, [&](const Section& section) {
-      const auto [entry, is_new] =
-          group_indexes.try_emplace({section.header.table, section.header.learning_rate}, groups.size());
+      const auto [entry, is_new] = group_indexes.try_emplace(
+          {section.header.table, section.header.definition_version, section.header.learning_rate}, groups.size());
       if (is_new) groups.emplace_back().row_indexes.reserve(section.ids.size() * fragments.size());
       groups[entry->second].add_section(section);
     });
@@ -67,15 +67,21 @@ Buffer merge_fragments(const std::vector<Buffer>& fragments) {
   return entry;
 }
 
-/// Whether the client permits merging, and `request` has only gradients of SGD tables.
+/// Weight decay and admission count pushes, so they tell a sum from its terms.
+bool is_linear_in_gradients(const TableSpec& spec) {
+  return spec.optimizer.kind == OptimizerKind::kSgd && spec.optimizer.weight_decay == 0 &&
+         spec.row_policy.min_push_count == 1;
+}
+
+/// Whether the client permits merging, and `request` has only gradients of linear tables.
 bool is_mergeable(const Buffer& request, const TableSet& tables) {
   const auto& header = get_header<RequestHeader>(request);
   if (header.operation != Operation::kStage || header.flags != (kApplyOnArrival | kMergeable)) return false;
   bool is_linear = count_read_bytes(request) == 0;
   for_each_section(request, [&](const Section& section) {
-    const auto table = tables.get_tables().find(section.header.table);
-    is_linear = is_linear && section.header.has_gradients() && table != tables.get_tables().end() &&
-                table->second->get_spec().optimizer.kind == OptimizerKind::kSgd;
+    const TableId table = section.header.table;
+    is_linear = is_linear && section.header.has_gradients() && tables.get_tables().contains(table) &&
+                is_linear_in_gradients(tables.get_record(table).spec);
   });
   return is_linear && tables.check_sections(request).is_ok();
 }

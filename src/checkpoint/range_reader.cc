@@ -75,9 +75,7 @@ class RangeReplay {
  private:
   void load_snapshot(const Buffer& frame) {
     std::optional<RangeSnapshot> snapshot = decode_snapshot_message(frame);
-    const auto is_valid = [](const TableRecord& table) {
-      return table.id != kPlaceholderTable && validate_table_spec(table.spec).is_ok();
-    };
+    const auto is_valid = [](const TableRecord& table) { return validate_table_record(table).is_ok(); };
     require_valid_frame(snapshot && std::ranges::all_of(snapshot->tables, is_valid), frame);
     snapshot_ = *std::move(snapshot);
     state_ = std::make_unique<RangeState>(memory_, snapshot_);
@@ -119,7 +117,7 @@ class RangeReplay {
   /// `id` is a table of the range. Returns null if it was dropped before the checkpoint ended.
   [[nodiscard]] const TableRecord* find_table(TableId id) const {
     const TableRecord* table = find_element(manifest_.tables, id, &TableRecord::id);
-    if (table != nullptr && table->spec != state_->tables.get_tables().at(id)->get_spec()) {
+    if (table != nullptr && table->get_spec(0) != state_->tables.get_record(id).get_spec(0)) {
       throw_error(StatusCode::kDataLoss, "table {:?} has another definition in the manifest", table->spec.name);
     }
     return table;

@@ -32,7 +32,7 @@ RowWrites index_writes(const Buffer& fragment, std::vector<Buffer>& storage) {
 }
 
 /// Applies `write` to `values`, which are a copy of those of row `id`.
-void preview_write(const RowTable& table, uint64_t id, const RowWrite& write, float* values,
+void preview_write(const TableSet& tables, const RowTable& table, uint64_t id, const RowWrite& write, float* values,
                    std::vector<float>& scratch_row) {
   const TableSpec& spec = table.get_spec();
   if (write.section->kind == SectionKind::kAssignState) return;
@@ -48,7 +48,8 @@ void preview_write(const RowTable& table, uint64_t id, const RowWrite& write, fl
   if (is_transform) {
     transform_row(spec, row, write.values);
   } else {
-    apply_optimizer_steps(spec.optimizer, write.section->learning_rate, spec.dim, {&row, 1}, write.values);
+    apply_optimizer_steps(tables.get_optimizer(*write.section, table), write.section->learning_rate, spec.dim,
+                          {&row, 1}, write.values);
   }
   std::copy_n(row, spec.dim, values);
 }
@@ -62,7 +63,7 @@ void preview_fragment(const TableSet& tables, const Buffer& fragment, float* val
     for (const uint64_t id : section.ids) {
       if (const auto write = writes.find({section.header.table, id}); write != writes.end()) {
         record_probe("previewed_row");
-        preview_write(table, id, write->second, values, scratch_row);
+        preview_write(tables, table, id, write->second, values, scratch_row);
       }
       values += section.header.dim;
     }

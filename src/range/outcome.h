@@ -12,7 +12,7 @@ namespace chainps {
 struct Outcome {
   ReplyCode code = ReplyCode::kOk;
   std::variant<std::monostate, Ballot, TableId, std::vector<TableId>, MapVersion, std::string, FenceReply, BarrierReply,
-               DigestReply, ListRowsReply, ListSessionsReply>
+               DigestReply, ListRowsReply, ListSessionsReply, TableRecord>
       body;
 
   [[nodiscard]] bool is_ok() const { return code == ReplyCode::kOk; }

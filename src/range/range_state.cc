@@ -57,8 +57,9 @@ Outcome RangeState::apply_entry(const Buffer& entry, RowReservation reservation)
       return tables.import_rows(entry);
     case Operation::kCloseSession:
       return sessions.close_session(request);
+    case Operation::kCreateTableVersion3:
     case Operation::kCreateTable:
-      tables.create_table(decode_body<TableRecord>(entry));
+      tables.create_table(decode_table_record(entry).value());
       break;
     case Operation::kDropTable:
       tables.drop_table(decode_body<TableId>(entry));
@@ -101,7 +102,7 @@ RangeSnapshot RangeState::take_snapshot() const {
                          .owner_floor = sessions.get_owner_floor(),
                          .deleted_session_bounds = sessions.get_deleted_bounds(),
                          .anonymous_pushes = tables.list_anonymous_pushes()};
-  for (const auto& [id, table] : tables.get_tables()) snapshot.tables.push_back({id, table->get_spec()});
+  for (const auto& [id, table] : tables.get_tables()) snapshot.tables.push_back(tables.get_record(id));
   snapshot.dropped_tables.assign(tables.get_dropped_tables().begin(), tables.get_dropped_tables().end());
   return snapshot;
 }

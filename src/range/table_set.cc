@@ -55,14 +55,15 @@ void replace_expected_rows(const SectionSlice& slice, const float* row_pairs, Mi
   }
 }
 
-void write_slice(const RequestHeader& fragment, const SectionSlice& slice, MissingRows missing) {
+void write_slice(const TableSet& tables, const RequestHeader& fragment, const SectionSlice& slice,
+                 MissingRows missing) {
   const auto& [section, table, first_row, found] = slice;
   const SectionHeader& header = section.header;
   Buffer storage;
   const float* values = section.decode_rows(first_row, found.ids.size(), storage).data();
   if (header.has_gradients()) {
     for (int count = get_apply_count(fragment, table.get_spec()); count > 0; --count) {
-      table.update_found_rows(found, values, header.learning_rate, missing);
+      table.update_found_rows(found, values, tables.get_optimizer(header, table), header.learning_rate, missing);
     }
   } else if (is_conditional(header.kind)) {
     replace_expected_rows(slice, values, missing);
@@ -99,10 +100,11 @@ TableSet::TableSet(const TableSet& whole, const Arc& arc)
     : memory_(whole.memory_),
       tables_(whole.tables_),
       table_index_(whole.table_index_),
+      altered_records_(whole.altered_records_),
       dropped_tables_(whole.dropped_tables_),
       anonymous_pushes_(whole.anonymous_pushes_),
       separation_(std::make_unique<RowSeparation>(memory_, arc)) {
-  for (const auto& [id, table] : tables_) separation_->get_copy().create_table({id, table->get_spec()});
+  for (const auto& [id, table] : tables_) separation_->get_copy().create_table(get_record(id));
 }
 
 TableSet::~TableSet() = default;
@@ -126,10 +128,32 @@ RowTable* TableSet::find_table(TableId table) const {
   return found == table_index_.end() ? nullptr : found->second;
 }
 
+const TableRecord* TableSet::find_altered_record(TableId table) const {
+  const auto found = altered_records_.find(table);
+  return found == altered_records_.end() ? nullptr : &found->second;
+}
+
+TableRecord TableSet::get_record(TableId table) const {
+  const TableRecord* record = find_altered_record(table);
+  return record != nullptr ? *record : TableRecord{table, tables_.at(table)->get_spec()};
+}
+
+const Optimizer& TableSet::get_optimizer(const SectionHeader& section, const RowTable& rows) const {
+  const TableRecord* record = find_altered_record(section.table);
+  if (record == nullptr) return rows.get_spec().optimizer;
+  if (is_bug_seeded("apply_with_latest_definition")) return record->spec.optimizer;
+  return record->get_optimizer(section.definition_version);
+}
+
 void TableSet::create_table(const TableRecord& record) {
-  if (tables_.contains(record.id) || dropped_tables_.contains(record.id)) return;
-  tables_.emplace(record.id, allocate_table(record.spec, memory_));
-  table_index_.emplace(record.id, tables_.at(record.id).get());
+  if (dropped_tables_.contains(record.id)) return;
+  if (tables_.contains(record.id)) {
+    if (!record.supersedes(get_record(record.id))) return;
+  } else {
+    tables_.emplace(record.id, allocate_table(record.spec, memory_));
+    table_index_.emplace(record.id, tables_.at(record.id).get());
+  }
+  if (record.get_version() > 0) altered_records_[record.id] = record;
   if (separation_) separation_->get_copy().create_table(record);
 }
 
@@ -139,6 +163,7 @@ void TableSet::drop_table(TableId table) {
     record_bytes_ -= rows->get_row_count() * rows->get_record_bytes();
     tables_.erase(table);
     table_index_.erase(table);
+    altered_records_.erase(table);
   }
   dropped_tables_.insert(table);
   anonymous_pushes_.drop_table(table);
@@ -195,7 +220,15 @@ Outcome TableSet::check_sections(const Buffer& request, bool is_read) const {
     }
     const TableSpec& spec = table->get_spec();
     const uint32_t expected_dim = get_section_dim(spec, header.kind);
-    if (header.dim != expected_dim) {
+    const TableRecord* altered_record = find_altered_record(header.table);
+    const DefinitionVersion version = altered_record != nullptr ? altered_record->get_version() : 0;
+    if (header.has_gradients() && header.definition_version > version) {
+      unknown_tables.push_back(header.table);
+    } else if (header.has_gradients() && header.definition_version < version) {
+      outcome = {ReplyCode::kAlteredTable, *altered_record};
+    } else if (header.kind == SectionKind::kDelete) {
+      outcome = {ReplyCode::kInvalidRequest, std::string("this server cannot delete rows")};
+    } else if (header.dim != expected_dim) {
       outcome = {ReplyCode::kInvalidRequest,
                  fmt::format("dim is {}, but table {:?} expects {}", header.dim, spec.name, expected_dim)};
     } else if (writes_optimizer_state(header.kind)) {
@@ -223,7 +256,7 @@ void TableSet::apply_fragment(const Buffer& fragment) {
       }
     }
     const uint64_t previous_row_count = slice.table.get_row_count();
-    write_slice(get_header<RequestHeader>(fragment), slice, missing_rows_);
+    write_slice(*this, get_header<RequestHeader>(fragment), slice, missing_rows_);
     created_bytes_ += count_new_rows(slice.table, previous_row_count);
   });
 }

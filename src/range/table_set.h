@@ -14,6 +14,7 @@
 namespace chainps {
 
 class RowSeparation;
+struct SectionHeader;
 
 /// The rows of one range. Methods that take a request expect one that has passed validate_request().
 class TableSet {
@@ -30,7 +31,7 @@ class TableSet {
   /// While this is true, get_tables() also holds the rows of other ranges.
   [[nodiscard]] bool is_shared() const { return separation_ != nullptr; }
 
-  /// Does nothing if the table exists or was dropped.
+  /// Creates the table unless it was dropped, or replaces a definition that `record` supersedes.
   void create_table(const TableRecord& record);
   void drop_table(TableId table);
 
@@ -54,6 +55,10 @@ class TableSet {
 
   [[nodiscard]] MemorySource& get_memory() const { return memory_; }
   [[nodiscard]] RowTable* find_table(TableId table) const;
+  /// The definition of one of get_tables(). RowTable::get_spec() may have the TableSettings of an earlier version.
+  [[nodiscard]] TableRecord get_record(TableId table) const;
+  /// The optimizer that applies `section`, whose table is `rows`.
+  [[nodiscard]] const Optimizer& get_optimizer(const SectionHeader& section, const RowTable& rows) const;
   /// While is_shared(), the rows that are separated so far. Otherwise this set.
   [[nodiscard]] const TableSet& get_own_rows() const;
   [[nodiscard]] const Tables& get_tables() const { return tables_; }
@@ -72,9 +77,12 @@ class TableSet {
   /// Adds the rows of `table` beyond `previous_row_count` to the totals, and returns their record bytes.
   uint64_t count_new_rows(const RowTable& table, uint64_t previous_row_count);
 
+  [[nodiscard]] const TableRecord* find_altered_record(TableId table) const;
+
   MemorySource& memory_;
   Tables tables_;
   boost::unordered_flat_map<TableId, RowTable*> table_index_;  // A binary search of tables_ mispredicts its branches.
+  boost::container::flat_map<TableId, TableRecord> altered_records_;  // Of the tables beyond version 0.
   boost::container::flat_set<TableId> dropped_tables_;
   AnonymousPushes anonymous_pushes_;  // Each part of a split keeps those of the whole.
   std::unique_ptr<RowSeparation> separation_;

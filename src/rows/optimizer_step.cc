@@ -6,9 +6,11 @@
 #include <cmath>
 #include <cstring>
 #include <limits>
+#include <vector>
 
 #include "base/error.h"
 #include "base/simd.h"
+#include "base/value_check.h"
 
 namespace chainps {
 namespace {
@@ -168,10 +170,8 @@ struct FtrlStep {
   }
 };
 
-}  // namespace
-
-void apply_optimizer_steps(const Optimizer& optimizer, float learning_rate, size_t dim, std::span<float* const> rows,
-                           const float* gradients) {
+void apply_steps_without_decay(const Optimizer& optimizer, float learning_rate, size_t dim,
+                               std::span<float* const> rows, const float* gradients) {
   const auto apply_steps = [&](auto step) {
     run_vectorized([=] {
       for (size_t index = 0; index < rows.size(); ++index) {
@@ -198,6 +198,35 @@ void apply_optimizer_steps(const Optimizer& optimizer, float learning_rate, size
       apply_steps(FtrlStep{limit_above(1 / learning_rate, kMaxFloat), optimizer.l1,
                            2 * optimizer.l2 + optimizer.beta / learning_rate});
       break;
+  }
+}
+
+/// FBGEMM's WeightDecayMode::L2 and DECOUPLE. Returns the gradient of the step, which may be in `storage`.
+const float* apply_weight_decay(const Optimizer& optimizer, float learning_rate, std::span<float> values,
+                                const float* gradient, float* storage) {
+  const float weight_decay = optimizer.weight_decay;
+  if (optimizer.kind == OptimizerKind::kAdam || optimizer.weight_decay_mode == WeightDecayMode::kDecoupled) {
+    const float factor = limit_magnitude(1 - learning_rate * weight_decay);
+    for (float& value : values) value = limit_magnitude(factor * value);
+    return gradient;
+  }
+  for (size_t i = 0; i < values.size(); ++i) {
+    storage[i] = limit_magnitude(gradient[i] + weight_decay * values[i], kMagnitudeLimit / 2);
+  }
+  return storage;
+}
+
+}  // namespace
+
+void apply_optimizer_steps(const Optimizer& optimizer, float learning_rate, size_t dim, std::span<float* const> rows,
+                           const float* gradients) {
+  if (optimizer.weight_decay == 0) return apply_steps_without_decay(optimizer, learning_rate, dim, rows, gradients);
+  std::vector<float> storage(dim);
+  for (size_t index = 0; index < rows.size(); ++index) {
+    if (rows[index] == nullptr) continue;
+    const float* gradient =
+        apply_weight_decay(optimizer, learning_rate, {rows[index], dim}, gradients + index * dim, storage.data());
+    apply_steps_without_decay(optimizer, learning_rate, dim, rows.subspan(index, 1), gradient);
   }
 }
 

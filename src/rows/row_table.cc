@@ -101,7 +101,7 @@ size_t RowTable::compute_growth_bytes(uint64_t new_row_count) const {
 void RowTable::apply_gradients(std::span<const uint64_t> ids, const float* gradients, float learning_rate,
                                MissingRows missing) {
   visit_rows(ids, get_record_bytes(), [&](size_t first, const FoundRows& found) {
-    update_found_rows(found, gradients + first * spec_.dim, learning_rate, missing);
+    update_found_rows(found, gradients + first * spec_.dim, spec_.optimizer, learning_rate, missing);
   });
 }
 
@@ -119,10 +119,10 @@ void RowTable::create_missing_rows(const FoundRows& found, bool initializes_rows
   }
 }
 
-void RowTable::update_found_rows(const FoundRows& found, const float* gradients, float learning_rate,
-                                 MissingRows missing) {
+void RowTable::update_found_rows(const FoundRows& found, const float* gradients, const Optimizer& optimizer,
+                                 float learning_rate, MissingRows missing) {
   if (missing == MissingRows::kCreate) create_missing_rows(found, /*initializes_rows=*/true);
-  apply_optimizer_steps(spec_.optimizer, learning_rate, spec_.dim, found.rows, gradients);
+  apply_optimizer_steps(optimizer, learning_rate, spec_.dim, found.rows, gradients);
 }
 
 void RowTable::transform_found_rows(const FoundRows& found, const float* coefficients, MissingRows missing) {

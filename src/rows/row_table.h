@@ -58,7 +58,8 @@ class RowTable {
   /// For a caller that looks up the rows of several tables together: read_rows(), read_states(), apply_gradients().
   void read_found_rows(const FoundRows& found, float* values) const;
   void read_found_states(const FoundRows& found, float* states) const;
-  void update_found_rows(const FoundRows& found, const float* gradients, float learning_rate, MissingRows missing);
+  void update_found_rows(const FoundRows& found, const float* gradients, const Optimizer& optimizer,
+                         float learning_rate, MissingRows missing);
   /// Calls transform_row() with 2 * dim `coefficients` per id. A new row starts from its initial values.
   void transform_found_rows(const FoundRows& found, const float* coefficients, MissingRows missing);
 

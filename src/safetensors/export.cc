@@ -38,13 +38,13 @@ SafetensorsHeader plan_export(const CheckpointDirectory& checkpoint) {
     }
   };
   // The integers come first, so that every tensor is aligned.
-  for (const auto& [id, spec] : checkpoint.get_manifest().tables) {
+  for (const auto& [id, spec, earlier_settings] : checkpoint.get_manifest().tables) {
     if (is_exported(spec) && spec.tensor_shape.empty())
       add_tensor(spec.name + kIdsSuffix, "I64", sizeof(int64_t), {row_counts[id]});
     if (is_exported(spec) && is_integer_tensor(spec))
       add_tensor(spec.name, "I64", sizeof(int64_t), {spec.tensor_shape.begin(), spec.tensor_shape.end() - 1});
   }
-  for (const auto& [id, spec] : checkpoint.get_manifest().tables) {
+  for (const auto& [id, spec, earlier_settings] : checkpoint.get_manifest().tables) {
     if (!is_exported(spec)) continue;
     if (spec.tensor_shape.empty()) {
       add_tensor(spec.name + kValuesSuffix, "F32", sizeof(float), {row_counts[id], spec.dim});

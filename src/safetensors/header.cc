@@ -32,10 +32,25 @@ std::optional<std::string> find_layout_error(const SafetensorsHeader& header, ui
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TensorEntry, dtype, shape, data_offsets)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Optimizer, kind, learning_rate, epsilon, initial_accumulator, beta1, beta2, l1, l2,
-                                   beta)
+
+static void to_json(nlohmann::json& json, const RowPolicy& policy) {
+  json = {{"min_push_count", policy.min_push_count}, {"on_memory_limit", policy.on_memory_limit}};
+  if (policy.ttl_s) json["ttl_s"] = *policy.ttl_s;
+  if (policy.max_row_count) json["max_row_count"] = *policy.max_row_count;
+}
+
+static void from_json(const nlohmann::json& json, RowPolicy& policy) {
+  json.at("min_push_count").get_to(policy.min_push_count);
+  json.at("on_memory_limit").get_to(policy.on_memory_limit);
+  if (json.contains("ttl_s")) policy.ttl_s = json["ttl_s"].get<double>();
+  if (json.contains("max_row_count")) policy.max_row_count = json["max_row_count"].get<uint64_t>();
+}
+
+// The exports of 0.3.0 and earlier lack weight_decay, weight_decay_mode and row_policy.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Optimizer, kind, learning_rate, epsilon, initial_accumulator, beta1,
+                                                beta2, l1, l2, beta, weight_decay, weight_decay_mode)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Initializer, kind, offset, scale, seed)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableSpec, name, dim, optimizer, initializer, tensor_shape)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TableSpec, name, dim, optimizer, initializer, tensor_shape, row_policy)
 
 SafetensorsHeader SafetensorsHeader::read(const FileDescriptor& file, const std::filesystem::path& path,
                                           uint64_t& data_offset) {

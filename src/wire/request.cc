@@ -14,8 +14,7 @@ constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
 
 Status validate_section_header(const SectionHeader& header, Operation operation, size_t remaining_bytes) {
   const bool is_fused_read = header.kind == SectionKind::kRead && operation == Operation::kStage;
-  if (header.kind > SectionKind::kReplaceState ||
-      (header.is_read() != (operation == Operation::kPull) && !is_fused_read)) {
+  if (header.kind > SectionKind::kDelete || (header.is_read() != (operation == Operation::kPull) && !is_fused_read)) {
     return make_status(kInvalid, "section kind {} is not valid in operation {}", to_underlying(header.kind),
                        to_underlying(operation));
   }
@@ -70,13 +69,15 @@ Status validate_body(const Buffer& frame) {
     return make_status(kInvalid, "body of operation {} is malformed",
                        to_underlying(get_header<RequestHeader>(frame).operation));
   }
-  if constexpr (std::is_same_v<Body, TableRecord>) {
-    return body->id == kPlaceholderTable ? Status{kInvalid, "table id 0 is reserved"} : validate_table_spec(body->spec);
-  }
   return {};
 }
 
 }  // namespace
+
+std::optional<TableRecord> decode_table_record(const Buffer& request) {
+  const bool is_current = get_header<RequestHeader>(request).operation == Operation::kCreateTable;
+  return decode_value<TableRecord>(get_body<RequestHeader>(request), is_current ? kStoredFormatVersion : 3);
+}
 
 Status validate_request(const Buffer& frame) {
   if (frame.size() < sizeof(RequestHeader)) {
@@ -97,8 +98,11 @@ Status validate_request(const Buffer& frame) {
       return validate_sections(frame);
     case Operation::kFence:
       return validate_body<FenceRequest>(frame);
-    case Operation::kCreateTable:
-      return validate_body<TableRecord>(frame);
+    case Operation::kCreateTableVersion3:
+    case Operation::kCreateTable: {
+      const std::optional<TableRecord> record = decode_table_record(frame);
+      return record ? validate_table_record(*record) : Status{kInvalid, "the table definition is malformed"};
+    }
     case Operation::kDropTable:
       return validate_body<TableId>(frame);
     case Operation::kDigest:

@@ -8,9 +8,9 @@
 
 #include "base/ids.h"
 #include "base/time.h"
-#include "chainps/table_spec.h"
 #include "ring/arc.h"
 #include "wire/frame.h"
+#include "wire/table_record.h"
 
 // Requests to a range, and their replies. Every request that the head admits becomes a log entry: the head fills in
 // `epoch` and `index`, the same bytes travel down the chain, and the tail, or the request's gateway, replies when it
@@ -31,19 +31,20 @@ inline constexpr size_t kMaxRequestBytes = 4 * kMiB;
 
 /// Every operation first applies the request's `commit`, if the worker has a session record.
 enum class Operation : uint16_t {
-  kStage = 0,          // Body: sections with values (wire/sections.h). Reply: empty, or the rows of its fused reads.
-  kPull = 1,           // Body: sections without values. Reply: the float32 values of all rows, in request order.
-  kCommit = 2,         // No body.
-  kFence = 3,          // Body: FenceRequest. Reply: FenceReply.
-  kResolve = 4,        // No body. `commit` is the outcome of recovery, and is applied only if `ballot` matches.
-  kCloseSession = 5,   // No body. Deletes the worker's record: after a flush, or the recovery of `ballot`.
-  kBarrier = 6,        // No body. Reply: BarrierReply.
-  kCreateTable = 7,    // Body: TableRecord.
-  kDropTable = 8,      // Body: TableId.
-  kDigest = 9,         // Body: DigestCursor. Every member replies, with a DigestReply.
-  kImportRows = 10,    // Body: records with optimizer state (wire/row_records.h). Only a restore sends it.
-  kListRows = 11,      // Body: ListRowsRequest (wire/listing_messages.h). Reply: ListRowsReply.
-  kListSessions = 12,  // No body. Reply: ListSessionsReply.
+  kStage = 0,         // Body: sections with values (wire/sections.h). Reply: empty, or the rows of its fused reads.
+  kPull = 1,          // Body: sections without values. Reply: the float32 values of all rows, in request order.
+  kCommit = 2,        // No body.
+  kFence = 3,         // Body: FenceRequest. Reply: FenceReply.
+  kResolve = 4,       // No body. `commit` is the outcome of recovery, and is applied only if `ballot` matches.
+  kCloseSession = 5,  // No body. Deletes the worker's record: after a flush, or the recovery of `ballot`.
+  kBarrier = 6,       // No body. Reply: BarrierReply.
+  kCreateTableVersion3 = 7,  // In files up to format version 3. Body: TableRecord in that format.
+  kDropTable = 8,            // Body: TableId.
+  kDigest = 9,               // Body: DigestCursor. Every member replies, with a DigestReply.
+  kImportRows = 10,          // Body: records with optimizer state (wire/row_records.h). Only a restore sends it.
+  kListRows = 11,            // Body: ListRowsRequest (wire/listing_messages.h). Reply: ListRowsReply.
+  kListSessions = 12,        // No body. Reply: ListSessionsReply.
+  kCreateTable = 13,         // Body: TableRecord. It also replaces a definition that it supersedes.
 };
 
 /// A member that receives a request from its client, relays it upstream to the head, and answers it in place of the
@@ -148,6 +149,7 @@ enum class ReplyCode : uint16_t {
   kApplying = 10,    // The entry only applied some of the worker's committed fragments. Send the request again at once.
   kLaterPush = 11,   // Not the answer, which follows. Body: the Duration that a later push states as its start time.
   kProbeOwner = 12,  // From a head to the client's gateway, which does not pass it on. See OwnerProber. Body: WorkerId.
+  kAlteredTable = 13,  // The fragment has gradients for an earlier definition. Body: the current TableRecord.
 };
 
 struct ReplyHeader {
@@ -208,13 +210,6 @@ struct BarrierReply {
   LogIndex oldest_staged_index{};  // kMaxLogIndex if no fragment awaits its commit.
 };
 
-struct TableRecord {
-  TableId id{};
-  TableSpec spec;
-
-  bool operator==(const TableRecord&) const = default;
-};
-
 /// A position in a scan of a range's state. The scan starts at the default value.
 struct DigestCursor {
   TableId table{};
@@ -231,6 +226,9 @@ struct DigestReply {
   DigestCursor next;
   bool is_last = false;
 };
+
+/// Decodes the body of kCreateTable or kCreateTableVersion3. Returns nullopt if it is malformed.
+std::optional<TableRecord> decode_table_record(const Buffer& request);
 
 /// Checks everything about a kRequest frame that does not depend on the range's state.
 Status validate_request(const Buffer& frame);

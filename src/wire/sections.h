@@ -27,6 +27,7 @@ enum class SectionKind : uint32_t {
   kTransform = 7,          // In kStage: value = scale * value + offset. A row has its scales, then its offsets.
   kReplace = 8,            // In kStage: a row has its expected values, then those that replace them. Keeps the state.
   kReplaceState = 9,       // In kStage: the same for the optimizer state.
+  kDelete = 10,            // In kStage: removes the rows, which then read as their initial values. `dim` is 0.
 };
 
 inline bool is_conditional(SectionKind kind) {
@@ -43,6 +44,7 @@ inline bool is_optimizer_state(SectionKind kind) {
 
 /// Returns the SectionHeader::dim that a section of `kind` must have.
 inline uint32_t get_section_dim(const TableSpec& spec, SectionKind kind) {
+  if (kind == SectionKind::kDelete) return 0;
   const uint32_t dim = is_optimizer_state(kind) ? get_state_dim(spec) : spec.dim;
   return kind == SectionKind::kTransform || is_conditional(kind) ? 2 * dim : dim;
 }
@@ -52,8 +54,9 @@ struct SectionHeader {
   SectionKind kind{};
   uint32_t row_count = 0;
   uint32_t dim = 0;
-  float learning_rate = 0;  // For kGradients. The client fills in the table's default.
-  uint32_t reserved = 0;
+  float learning_rate = 0;                   // For kGradients. The client fills in the table's default.
+  DefinitionVersion definition_version = 0;  // For gradients. See TableRecord.
+  uint16_t has_default_learning_rate = 0;    // If 1, the client replaces learning_rate when it changes the version.
 
   [[nodiscard]] bool is_read() const { return kind == SectionKind::kRead || kind == SectionKind::kReadState; }
   [[nodiscard]] bool is_bfloat16() const { return kind == SectionKind::kBfloat16Gradients; }

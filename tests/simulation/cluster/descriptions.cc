@@ -19,7 +19,7 @@ BOOST_DESCRIBE_ENUM(FrameType, kClientHello, kConnectionError, kMapNotice, kMapR
 BOOST_DESCRIBE_ENUM(Operation, kStage, kPull, kCommit, kFence, kResolve, kCloseSession, kBarrier, kCreateTable,
                     kDropTable, kDigest)
 BOOST_DESCRIBE_ENUM(ReplyCode, kOk, kRetry, kWrongRoute, kStaleBallot, kSuperseded, kNoSession, kUnknownTable,
-                    kDroppedTable, kInvalidRequest, kMemoryLimit, kApplying, kLaterPush, kProbeOwner)
+                    kDroppedTable, kInvalidRequest, kMemoryLimit, kApplying, kLaterPush, kProbeOwner, kAlteredTable)
 
 namespace simulation {
 namespace {

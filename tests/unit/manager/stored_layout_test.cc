@@ -46,11 +46,16 @@ void expect_layout_in_all_versions(const std::string& expected) {
 
 TEST(StoredLayout, FramesOfRangeFilesAreTheSameInAllVersions) {
   expect_layout_in_all_versions<RequestHeader>("{{44}42288{88}888{88}{88}8844}");
-  expect_layout_in_all_versions<SectionHeader>("{444444}");
+  expect_layout_in_all_versions<SectionHeader>("{4444422}");
   expect_layout_in_all_versions<ChainHeader>("{{44}448844}");
   expect_layout_in_all_versions<FenceRequest>("{8}");
-  expect_layout_in_all_versions<TableRecord>("{4{[1]4{444488444}{4448}[8]}}");
   expect_layout_in_all_versions<SyncMarker>("{88}");
+}
+
+TEST(StoredLayout, TableRecordIsTheSameUpToVersion3) {
+  for (const uint32_t version : {1, 2, 3}) {
+    EXPECT_EQ(describe_layout<TableRecord>(version), "{4{[1]4{444488444}{4448}[8]}}") << "format version " << version;
+  }
 }
 
 TEST(StoredLayout, Version1) {
