@@ -30,8 +30,8 @@ ServerStatus describe_server(const ServerView& server, Duration failure_timeout,
 }
 
 /// Returns an empty string unless `server` is heard, but is not admitted because others cannot connect to it.
-std::string describe_connection_fault(const ClusterMap& map, const ServerViews& servers, const ServerView& server,
-                                      Duration failure_timeout, TimePoint now) {
+std::string describe_connection_fault(const ClusterMap& map, const ServerViews& servers, AdmissionCheck& admission,
+                                      const ServerView& server, Duration failure_timeout, TimePoint now) {
   // The connections to a server that has just appeared may still be opening.
   if (server.is_available() || !server.is_heard_within(failure_timeout, now) ||
       now - server.last_silent_time < 2 * failure_timeout)
@@ -39,7 +39,7 @@ std::string describe_connection_fault(const ClusterMap& map, const ServerViews& 
   if (server.probe_state != ProbeState::kOpen) {
     return fmt::format("its address {} does not lead to it; check --advertise", server.info.address);
   }
-  std::vector<ServerId> peers = list_admission_obstacles(map, servers, server, failure_timeout, now);
+  std::vector<ServerId> peers = admission.list_obstacles(server);
   std::erase_if(peers, [&](ServerId peer) { return get_reachability(server, servers.at(peer)) != Reachability::kCut; });
   return peers.empty() ? "" : "it cannot connect with " + map.format_names(peers);
 }
@@ -181,11 +181,12 @@ StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& server
       response.servers.push_back(describe_server(server, settings.failure_timeout, now));
     }
   }
+  AdmissionCheck admission(map, servers, settings.failure_timeout, now);
   for (ServerStatus& server : response.servers) {
     const ServerView& view = servers.at(server.info.id);
     server.fault = progress.describe_fault(view);
     if (server.fault.empty())
-      server.fault = describe_connection_fault(map, servers, view, settings.failure_timeout, now);
+      server.fault = describe_connection_fault(map, servers, admission, view, settings.failure_timeout, now);
   }
   const StoredReplicas stored_replicas = collect_stored_replicas(servers);
   for (RangeConfig& range : response.map.ranges) {

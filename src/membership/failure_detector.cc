@@ -8,8 +8,8 @@
 #include "membership/former_member_return.h"
 #include "membership/link_faults.h"
 #include "membership/move_budget.h"
-#include "membership/reachability.h"
 #include "membership/rebuild_decision.h"
+#include "membership/survey_plan.h"
 
 namespace chainps {
 namespace {
@@ -51,7 +51,6 @@ void delay_next_copy(ServerView& server, TimePoint now) {
   }
   server.copy_retry_time = now + server.copy_retry_delay;
 }
-constexpr Duration kSurveyRequestInterval = 100ms;
 
 bool needs_decision(const ReplicaReport& report) {
   return report.phase == ReplicaPhase::kCaughtUp || report.phase == ReplicaPhase::kStreamBroken ||
@@ -101,7 +100,20 @@ Duration compute_quarantine_limit(const ClusterMap& map, const ServerViews& serv
   return limit;
 }
 
-/// Whether some range serves nothing until a stopped server starts, so that training waits in any case.
+void index_ranges(const ClusterMap& map, ServerViews& servers) {
+  for (auto& [id, server] : servers) server.range_indexes.clear();
+  for (uint32_t index = 0; index < map.ranges.size(); ++index) {
+    const auto add_range = [&](ServerId server) {
+      std::vector<uint32_t>& indexes = servers.at(server).range_indexes;
+      if (indexes.empty() || indexes.back() != index) indexes.push_back(index);
+    };
+    std::ranges::for_each(map.ranges[index].list_referenced_servers(), add_range);
+    for (const ServerId server : map.ranges[index].planned_chain) {
+      if (servers.contains(server)) add_range(server);
+    }
+  }
+}
+
 }  // namespace
 
 FailureDetector::FailureDetector(const ManagerSettings& settings, bool has_peers, TimePoint now)
@@ -195,13 +207,14 @@ bool FailureDetector::needs_probe(const ServerView& server, TimePoint now) const
 }
 
 void FailureDetector::update_crash_verdicts(TimePoint now) {
-  crashes_.update_verdicts(servers_, map_version_, has_current_view(now), now);
+  crashes_.update_verdicts(servers_, map_.version, has_current_view(now), now);
 }
 
 void FailureDetector::update_map(const ClusterMap& map, TimePoint now) {
   map_time_ = now;
-  map_version_ = map.version;
+  map_ = map;
   for (const ServerRecord& record : map.servers) find_or_add_server(record.info, now);
+  index_ranges(map, servers_);
   const auto was_draining = [&](ServerId server) { return servers_.at(server).state == ServerState::kDraining; };
   if (std::ranges::none_of(map.ring, was_draining)) first_stop_drain_time_ = now;
   for (auto& [id, server] : servers_) {
@@ -259,15 +272,21 @@ void FailureDetector::handle_tick(TimePoint now) {
   if (2 * heard_count < available_count) cut_off_time_ = now;
   suspicion_.handle_tick(servers_);
   update_link_health(servers_, failure_timeout_, now);
-  if (now - survey_time_ >= kSurveyRequestInterval) {
-    survey_time_ = now;
-    survey_requests_ = plan_surveys(servers_, failure_timeout_, now);
-  }
+  plan_surveys(map_, servers_, failure_timeout_, now);
 }
 
-std::optional<SurveyRequest> FailureDetector::take_survey_request(ServerId server) {
-  auto request = survey_requests_.extract(server);
-  return request ? std::optional(std::move(request.mapped())) : std::nullopt;
+std::optional<SurveyRequest> FailureDetector::take_survey_request(ServerId id) {
+  const auto entry = servers_.find(id);
+  if (entry == servers_.end() || entry->second.survey_peers.empty()) return std::nullopt;
+  ServerView& server = entry->second;
+  if (tick_time_ - server.survey_request_time < SurveyRequest::kLifetime / 3 &&
+      std::ranges::includes(server.requested_survey_peers, server.survey_peers))
+    return std::nullopt;
+  server.requested_survey_peers = server.survey_peers;
+  server.survey_request_time = tick_time_;
+  SurveyRequest request;
+  for (const ServerId peer : server.survey_peers) request.peers.push_back({peer, servers_.at(peer).info.address});
+  return request;
 }
 
 bool FailureDetector::has_current_view(TimePoint now) const {
@@ -323,7 +342,7 @@ std::optional<ServerFailure> FailureDetector::find_silent_failure(const ServerVi
                        fmt::format("silent for {} ms, also witnessed by another manager", silence / 1ms)};
 }
 
-bool FailureDetector::is_candidate(const ClusterMap& map, const ServerView& server, TimePoint now) const {
+bool FailureDetector::is_candidate(AdmissionCheck& admission, const ServerView& server, TimePoint now) const {
   const Duration quarantine = std::min(server.quarantine, quarantine_limit_);
   // While the ranges do without it, a server that keeps falling silent must first be heard steadily for that long.
   if (server.relapse_count >= kMaxRelapseCount && quarantine_limit_ == kMaxQuarantine && server.long_gap_time &&
@@ -332,8 +351,7 @@ bool FailureDetector::is_candidate(const ClusterMap& map, const ServerView& serv
   }
   return !server.is_available() && server.is_heard_within(report_lifetime_, now) &&
          server.probe_state == ProbeState::kOpen && now >= server.quarantine_start + quarantine &&
-         count_suspecting_peers(server.info.id, now) < 2 &&
-         list_admission_obstacles(map, servers_, server, failure_timeout_, now).empty();
+         count_suspecting_peers(server.info.id, now) < 2 && admission.list_obstacles(server).empty();
 }
 
 void FailureDetector::collect_reports(const ServerView& server, TimePoint now, PhaseReports& reports) const {
@@ -358,6 +376,7 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
       .is_map_idle = now - map_time_ >= kIdleMapTimeoutFactor * failure_timeout_};
   crashes_.collect_observations(servers_, now, observations);
   const bool is_current = has_current_view(now);
+  AdmissionCheck admission(map, servers_, failure_timeout_, now);
   const auto witnessed_failures =
       is_current ? suspicion_.list_failures(map, servers_, now) : std::vector<ServerFailure>{};
   for (const auto& [id, server] : servers_) {
@@ -374,7 +393,7 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
         observations.failures.push_back(*failure);
       }
       if (const auto failure = find_write_failure(map, server)) observations.failures.push_back(*failure);
-      if (is_candidate(map, server, now)) observations.candidates.push_back(server.info);
+      if (is_candidate(admission, server, now)) observations.candidates.push_back(server.info);
     }
   }
   if (is_current && observations.failures.empty()) {

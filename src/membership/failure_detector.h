@@ -7,6 +7,7 @@
 #include "membership/crash_detector.h"
 #include "membership/manager_settings.h"
 #include "membership/observations.h"
+#include "membership/reachability.h"
 #include "membership/server_view.h"
 #include "membership/suspicion.h"
 #include "wire/manager_messages.h"
@@ -34,7 +35,7 @@ class FailureDetector {
   /// Call it every kHeartbeatInterval. A longer gap means that this manager was paused.
   void handle_tick(TimePoint now);
   /// Returns the request that is due for `server`, if any.
-  std::optional<SurveyRequest> take_survey_request(ServerId server);
+  std::optional<SurveyRequest> take_survey_request(ServerId id);
   /// Call it before get_observations(), to take the events since the last tick into account.
   void update_crash_verdicts(TimePoint now);
 
@@ -63,7 +64,7 @@ class FailureDetector {
   [[nodiscard]] size_t count_suspecting_peers(ServerId server, TimePoint now) const;
   /// Requires another manager as a second witness.
   [[nodiscard]] std::optional<ServerFailure> find_silent_failure(const ServerView& server, TimePoint now) const;
-  [[nodiscard]] bool is_candidate(const ClusterMap& map, const ServerView& server, TimePoint now) const;
+  [[nodiscard]] bool is_candidate(AdmissionCheck& admission, const ServerView& server, TimePoint now) const;
   void collect_reports(const ServerView& server, TimePoint now, PhaseReports& reports) const;
 
   Duration failure_timeout_;
@@ -76,12 +77,10 @@ class FailureDetector {
   TimePoint move_resume_time_;       // See Observations::has_recent_stop_drain.
   TimePoint first_stop_drain_time_;  // Of those that overlap.
   Duration quarantine_limit_{};      // Lower while a range needs a server.
-  MapVersion map_version_{};
+  ClusterMap map_;
   ServerViews servers_;
   CrashDetector crashes_;
   Suspicion suspicion_;
-  std::map<ServerId, SurveyRequest> survey_requests_;  // Not sent yet.
-  TimePoint survey_time_;
   std::map<uint32_t, PeerSuspects> peer_suspects_;
   bool is_catalog_stalled_ = false;
 };

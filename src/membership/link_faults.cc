@@ -57,10 +57,11 @@ std::vector<Link> list_links(const ServerViews& servers, Duration period, Durati
 }
 
 /// Of the two ends of a faulty link, the one with the higher rank is evicted.
-auto get_eviction_rank(const ClusterMap& map, const std::vector<const ServerView*>& witnesses,
+auto get_eviction_rank(const ClusterMap& map, const std::vector<const ServerView*>& witnesses, const CutSides& sides,
                        const ServerView& server) {
-  const size_t cut_count = std::ranges::count_if(
-      witnesses, [&](const ServerView* other) { return get_reachability(server, *other) == Reachability::kCut; });
+  const size_t cut_count = std::ranges::count_if(witnesses, [&](const ServerView* other) {
+    return sides.infer_reachability(server, *other) == Reachability::kCut;
+  });
   const bool is_in_minority = 2 * cut_count > witnesses.size();
   bool is_replaceable = true;
   int64_t member_count = 0;
@@ -96,11 +97,13 @@ ServerFailure make_link_failure(const ServerView& server, const ServerView& peer
 /// Evicting only the end of the link would make the next chain cross the cut, and stall for another link timeout.
 /// So would each spare that is cut from both ends.
 std::vector<ServerFailure> evict_side_of_cut(const std::vector<const ServerView*>& working_servers,
-                                             const ServerView& kept_end, const ServerView& evicted_end) {
+                                             const CutSides& sides, const ServerView& kept_end,
+                                             const ServerView& evicted_end) {
   std::vector<ServerFailure> failures = {make_link_failure(evicted_end, kept_end, "broken")};
   for (const ServerView* server : working_servers) {
-    if (server == &evicted_end || get_reachability(*server, kept_end) != Reachability::kCut) continue;
-    if (server->state == ServerState::kSpare || get_reachability(*server, evicted_end) == Reachability::kConnected) {
+    if (server == &evicted_end || sides.infer_reachability(*server, kept_end) != Reachability::kCut) continue;
+    if (server->state == ServerState::kSpare ||
+        sides.infer_reachability(*server, evicted_end) == Reachability::kConnected) {
       failures.push_back(make_link_failure(*server, kept_end, "broken"));
     }
   }
@@ -172,11 +175,18 @@ std::vector<ServerFailure> find_link_failures(const ClusterMap& map, const Serve
   // Both ends are alive, so the link gets the time for two TCP retransmissions or a reconnection.
   const Duration link_timeout = 2 * failure_timeout;
   const std::vector<Link> links = list_links(servers, link_timeout, failure_timeout, now);
-  const std::vector<const ServerView*> working_servers = list_working_servers(servers, failure_timeout, now);
-  // Two servers cannot tell which of them is isolated, so those that wait for admission count too.
-  const std::vector<const ServerView*> witnesses =
-      working_servers.size() > 2 ? working_servers : list_heard_servers(servers, failure_timeout, now);
-  const auto get_rank = [&](const ServerView* server) { return get_eviction_rank(map, witnesses, *server); };
+  std::vector<const ServerView*> working_servers;
+  std::optional<CutSides> sides;
+  // Returns the end to keep, and the end to evict.
+  const auto rank_ends = [&](const Link& link) {
+    working_servers = list_working_servers(servers, failure_timeout, now);
+    // Two servers cannot tell which of them is isolated, so those that wait for admission count too.
+    const std::vector<const ServerView*> witnesses =
+        working_servers.size() > 2 ? working_servers : list_heard_servers(servers, failure_timeout, now);
+    sides.emplace(witnesses);
+    const auto get_rank = [&](const ServerView* server) { return get_eviction_rank(map, witnesses, *sides, *server); };
+    return std::ranges::minmax({link.reporter, link.peer}, {}, get_rank);
+  };
 
   // If only one direction is cut, the sending end still receives frames but gets no answer to its ping.
   // A congested network drops TCP's retransmissions too, and an eviction would only add a copy to its load.
@@ -188,8 +198,8 @@ std::vector<ServerFailure> find_link_failures(const ClusterMap& map, const Serve
     return std::max(health.silence, health.lag) >= failure_timeout;
   };
   if (const auto link = find_witnessed_fault(links, is_silent, is_unanswered)) {
-    const auto [kept_end, evicted_end] = std::ranges::minmax({link->reporter, link->peer}, {}, get_rank);
-    return evict_side_of_cut(working_servers, *kept_end, *evicted_end);
+    const auto [kept_end, evicted_end] = rank_ends(*link);
+    return evict_side_of_cut(working_servers, *sides, *kept_end, *evicted_end);
   }
 
   const Duration lag_limit = get_lag_limit(failure_timeout);
@@ -198,7 +208,7 @@ std::vector<ServerFailure> find_link_failures(const ClusterMap& map, const Serve
   };
   const auto link = find_witnessed_fault(links, [&](const Link& other) { return is_slow(other.health); }, is_slow);
   if (!link) return {};
-  const auto [kept_end, evicted_end] = std::ranges::minmax({link->reporter, link->peer}, {}, get_rank);
+  const auto [kept_end, evicted_end] = rank_ends(*link);
   if (!can_replace_slow_server(map, links, evicted_end, lag_limit)) return {};
   return {make_link_failure(*evicted_end, *kept_end, "persistently slow")};
 }

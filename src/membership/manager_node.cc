@@ -6,8 +6,8 @@
 #include "membership/prefault_hints.h"
 #include "membership/server_actions.h"
 #include "membership/stored_record.h"
-#include "wire/chain_messages.h"
 #include "wire/codec.h"
+#include "wire/ping.h"
 
 namespace chainps {
 namespace {
@@ -63,12 +63,7 @@ ManagerNode::ManagerNode(Transport& transport, ConfigStore& store, const Manager
 }
 
 void ManagerNode::handle_frame(ConnectionId connection, Buffer frame) {
-  if (get_frame_type(frame) == LinkPing::kType) {
-    // Any queued frame answers it as well.
-    if (transport_.get_queued_bytes(connection) == 0)
-      transport_.send_frame(connection, encode_message(LinkPing{.is_answer = true}));
-    return;
-  }
+  if (get_frame_type(frame) == LinkPing::kType) return answer_ping(transport_, connection);
   const auto handler = [&](auto& message) { this->handle_message(connection, message); };
   if (transport_.get_queued_bytes(connection) > kMaxQueuedBytes ||
       !dispatch_message<ServerHeartbeat, StopNotice, MapUpdate, RegistryUpdate, SuspectList, MapRequest,

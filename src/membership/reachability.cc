@@ -4,6 +4,8 @@
 #include <optional>
 #include <set>
 
+#include "membership/survey_plan.h"
+
 namespace chainps {
 namespace {
 
@@ -12,34 +14,6 @@ Reachability get_survey_result(const ServerView& reporter, ServerId peer) {
       find_element(reporter.threads.front().heartbeat.survey_results, peer, &SurveyResult::peer);
   if (result == nullptr) return Reachability::kUnknown;
   return result->is_reachable ? Reachability::kConnected : Reachability::kCut;
-}
-
-bool is_working(const ServerView& server, Duration failure_timeout, TimePoint now) {
-  return server.is_available() && server.is_heard_within(failure_timeout / 2, now);
-}
-
-std::set<ServerId> list_survey_subjects(const ServerViews& servers, Duration failure_timeout, TimePoint now) {
-  std::set<ServerId> subjects;
-  for (const auto& [id, server] : servers) {
-    if (!server.is_heard_within(failure_timeout / 2, now)) continue;
-    if (!server.is_available()) {
-      if (server.probe_state == ProbeState::kOpen) subjects.insert(id);
-      continue;
-    }
-    for (const auto& [peer_id, health] : server.links) {
-      const auto peer = servers.find(peer_id);
-      if (health.silence >= failure_timeout && peer != servers.end() &&
-          is_working(peer->second, failure_timeout, now)) {
-        subjects.insert({id, peer_id});
-      }
-    }
-  }
-  return subjects;
-}
-
-bool holds_replicas(const ServerView& server) {
-  return std::ranges::any_of(server.threads,
-                             [](const ThreadView& thread) { return !thread.heartbeat.replicas.empty(); });
 }
 
 /// Whether the servers of `chain` are alive and hear each other, whatever their states in the map.
@@ -54,21 +28,23 @@ bool are_servers_connected(const std::vector<ServerId>& chain, const ServerViews
   });
 }
 
-bool is_evicted_but_running(const ServerView& server, Duration failure_timeout, TimePoint now) {
-  return server.state == ServerState::kEvicted && server.stop.phase == StopPhase::kRunning &&
-         server.is_heard_within(failure_timeout / 2, now);
-}
-
-/// Returns the evicted servers that a survey has found connected to `server`.
-std::vector<ServerId> list_evicted_peers(const ServerViews& servers, const ServerView& server, Duration failure_timeout,
-                                         TimePoint now) {
+/// Returns the servers that satisfy `predicate`, and whose survey with `server` has the result `reachability`.
+template <class Predicate>
+std::vector<ServerId> list_surveyed_peers(const ServerViews& servers, const ServerView& server,
+                                          Reachability reachability, const Predicate& predicate) {
   std::vector<ServerId> peers;
-  for (const auto& [id, peer] : servers) {
-    if (is_evicted_but_running(peer, failure_timeout, now) &&
-        get_reachability(server, peer) == Reachability::kConnected)
+  for (const ServerId id : server.survey_peers) {
+    const auto peer = servers.find(id);
+    if (peer != servers.end() && predicate(peer->second) && get_reachability(server, peer->second) == reachability)
       peers.push_back(id);
   }
   return peers;
+}
+
+std::vector<ServerId> list_evicted_peers(const ServerViews& servers, const ServerView& server, Duration failure_timeout,
+                                         TimePoint now) {
+  return list_surveyed_peers(servers, server, Reachability::kConnected,
+                             [&](const ServerView& peer) { return peer.is_evicted_but_running(failure_timeout, now); });
 }
 
 /// A chain that lies entirely on the evicted side of a cut keeps its epoch, and keeps serving.
@@ -84,7 +60,7 @@ std::optional<IsolatedChain> find_surviving_chain(const RangeConfig& range, cons
                                                   Duration failure_timeout, TimePoint now) {
   const auto is_available = [&](ServerId server) { return servers.at(server).is_available(); };
   const auto has_failed = [&](ServerId server) {
-    return !is_available(server) && !is_evicted_but_running(servers.at(server), failure_timeout, now);
+    return !is_available(server) && !servers.at(server).is_evicted_but_running(failure_timeout, now);
   };
   if (std::ranges::any_of(range.members, is_available) || std::ranges::none_of(range.list_participants(), has_failed) ||
       is_intact(range, servers, failure_timeout, now))
@@ -94,9 +70,9 @@ std::optional<IsolatedChain> find_surviving_chain(const RangeConfig& range, cons
   if (chain.members.empty()) return std::nullopt;
   const ServerView& head = servers.at(chain.members.front());
   chain.peers = list_evicted_peers(servers, head, failure_timeout, now);
-  const auto is_cut = [&](const ServerView* server) { return get_reachability(head, *server) == Reachability::kCut; };
+  const auto is_working = [&](const ServerView& server) { return server.is_working(failure_timeout, now); };
   const auto is_peer = [&](ServerId member) { return contains_value(chain.peers, member); };
-  const bool can_continue = std::ranges::any_of(list_working_servers(servers, failure_timeout, now), is_cut) &&
+  const bool can_continue = !list_surveyed_peers(servers, head, Reachability::kCut, is_working).empty() &&
                             !chain.peers.empty() &&
                             std::all_of(chain.members.begin() + 1, chain.members.end(), is_peer) &&
                             are_servers_connected(chain.members, servers, failure_timeout, now);
@@ -115,6 +91,15 @@ bool may_have_kept_minority(const ClusterMap& map, const ServerViews& servers, D
   return list_heard_servers(servers, failure_timeout, now).size() >
              2 * list_working_servers(servers, failure_timeout, now).size() &&
          std::ranges::any_of(map.ranges, is_stalled);
+}
+
+std::vector<ServerId> list_first_holders(const ServerViews& servers, Duration failure_timeout, TimePoint now) {
+  std::vector<ServerId> holders;
+  for (auto entry = servers.begin(); entry != servers.end() && holders.size() < kSurveySampleSize; ++entry) {
+    if (entry->second.is_working(failure_timeout, now) && entry->second.holds_replicas())
+      holders.push_back(entry->first);
+  }
+  return holders;
 }
 
 }  // namespace
@@ -138,46 +123,61 @@ std::vector<const ServerView*> list_working_servers(const ServerViews& servers, 
   return working_servers;
 }
 
-std::map<ServerId, SurveyRequest> plan_surveys(const ServerViews& servers, Duration failure_timeout, TimePoint now) {
-  const std::set<ServerId> subjects = list_survey_subjects(servers, failure_timeout, now);
-  std::map<ServerId, SurveyRequest> requests;
-  for (const ServerView* server : list_working_servers(servers, failure_timeout, now)) {
-    const ServerInfo& info = server->info;
-    for (const ServerId subject : subjects) {
-      if (subject == info.id) continue;
-      requests[subject].peers.push_back({info.id, info.address});
-      const bool is_symmetric = subjects.contains(info.id) && servers.at(subject).is_available();
-      if (!is_symmetric) requests[info.id].peers.push_back({subject, servers.at(subject).info.address});
+CutSides::CutSides(const std::vector<const ServerView*>& members) {
+  std::map<ServerId, const ServerView*> views;
+  for (const ServerView* server : members) views.emplace(server->info.id, server);
+  std::vector<std::pair<ServerId, ServerId>> cut_pairs;
+  for (size_t side = 0; side < members.size(); ++side) {
+    if (!sides_.emplace(members[side]->info.id, side).second) continue;
+    for (std::vector pending = {members[side]}; !pending.empty();) {
+      const ServerView& server = *pending.back();
+      pending.pop_back();
+      for (const SurveyResult& result : server.threads.front().heartbeat.survey_results) {
+        const auto peer = views.find(result.peer);
+        if (peer == views.end()) continue;
+        const Reachability reachability = get_reachability(server, *peer->second);
+        if (reachability == Reachability::kCut) cut_pairs.emplace_back(server.info.id, result.peer);
+        if (reachability == Reachability::kConnected && sides_.emplace(result.peer, side).second)
+          pending.push_back(peer->second);
+      }
     }
   }
-  // A sole member on the evicted side of a cut needs a joiner from that side.
-  const auto is_evicted = [&](ServerId id) { return is_evicted_but_running(servers.at(id), failure_timeout, now); };
-  for (const ServerId subject : subjects) {
-    for (const ServerId peer : subjects) {
-      if (peer != subject && is_evicted(subject) && is_evicted(peer))
-        requests[subject].peers.push_back({peer, servers.at(peer).info.address});
-    }
-  }
-  return requests;
+  for (const auto& [first, second] : cut_pairs)
+    cut_sides_.insert({{sides_[first], sides_[second]}, {sides_[second], sides_[first]}});
 }
 
-std::vector<ServerId> list_admission_obstacles(const ClusterMap& map, const ServerViews& servers,
-                                               const ServerView& candidate, Duration failure_timeout, TimePoint now) {
-  std::vector<ServerId> obstacles;
-  for (const ServerView* server : list_working_servers(servers, failure_timeout, now)) {
-    if (holds_replicas(*server) && get_reachability(candidate, *server) != Reachability::kConnected) {
-      obstacles.push_back(server->info.id);
-    }
-  }
-  const auto is_available = [&](ServerId server) { return servers.at(server).is_available(); };
-  const auto needs_candidate = [&](const RangeConfig& range) {
+Reachability CutSides::infer_reachability(const ServerView& first, const ServerView& second) const {
+  if (const Reachability surveyed = get_reachability(first, second); surveyed != Reachability::kUnknown)
+    return surveyed;
+  const std::pair sides(sides_.at(first.info.id), sides_.at(second.info.id));
+  if (sides.first == sides.second) return Reachability::kConnected;
+  return cut_sides_.contains(sides) ? Reachability::kCut : Reachability::kUnknown;
+}
+
+std::vector<ServerId> AdmissionCheck::list_obstacles(const ServerView& candidate) {
+  // Until its survey has been planned, any sample keeps it out.
+  if (!candidate.is_survey_subject && !first_holders_)
+    first_holders_ = list_first_holders(servers_, failure_timeout_, now_);
+  std::vector<ServerId> obstacles = candidate.is_survey_subject
+                                        ? std::vector(candidate.survey_peers.begin(), candidate.survey_peers.end())
+                                        : *first_holders_;
+  std::erase_if(obstacles, [&](ServerId id) {
+    const ServerView& peer = servers_.at(id);
+    return !peer.is_working(failure_timeout_, now_) || !peer.holds_replicas() ||
+           get_reachability(candidate, peer) == Reachability::kConnected;
+  });
+  const auto is_available = [&](ServerId server) { return servers_.at(server).is_available(); };
+  const auto needs_candidate = [&](uint32_t range_index) {
+    const RangeConfig& range = map_.ranges[range_index];
     return std::ranges::none_of(range.members, is_available) &&
            contains_value(range.list_referenced_servers(), candidate.info.id) &&
-           !is_intact(range, servers, failure_timeout, now) &&
-           !find_surviving_chain(range, servers, failure_timeout, now);
+           !is_intact(range, servers_, failure_timeout_, now_) &&
+           !find_surviving_chain(range, servers_, failure_timeout_, now_);
   };
-  if (obstacles.empty() || std::ranges::any_of(map.ranges, needs_candidate)) return {};
-  return may_have_kept_minority(map, servers, failure_timeout, now) ? std::vector<ServerId>{} : obstacles;
+  if (obstacles.empty() || std::ranges::any_of(candidate.range_indexes, needs_candidate)) return {};
+  if (!may_have_kept_minority_)
+    may_have_kept_minority_ = may_have_kept_minority(map_, servers_, failure_timeout_, now_);
+  return *may_have_kept_minority_ ? std::vector<ServerId>{} : obstacles;
 }
 
 IsolatedRanges find_isolated_ranges(const ClusterMap& map, const ServerViews& servers, Duration failure_timeout,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -41,8 +42,9 @@ inline constexpr int kCongestedSilenceFactor = 3;
 struct ServerView {
   ServerInfo info;
   std::vector<ThreadView> threads;
-  std::optional<ServerState> state;   // In the manager's map, if it is listed there.
-  MapVersion first_listed_version{};  // While it has a state: the oldest of the manager's maps that lists it.
+  std::optional<ServerState> state;     // In the manager's map, if it is listed there.
+  MapVersion first_listed_version{};    // While it has a state: the oldest of the manager's maps that lists it.
+  std::vector<uint32_t> range_indexes;  // Of the ranges in the manager's map that refer to it, or plan it.
   ProbeState probe_state = ProbeState::kUnknown;
   std::optional<std::string> crash_reason;  // Set while this manager has a crash verdict that its map lacks.
   TimePoint crash_doubt_time;               // When the managers last did not agree that it has crashed.
@@ -61,6 +63,11 @@ struct ServerView {
   std::map<ServerId, LinkHealth> links;
   Duration congestion{};  // Grows while one of its links delivers behind a backlog, and falls otherwise.
   std::map<ServerId, TimePoint> link_fault_times;  // By peer, for recent faults that either end reported.
+  // See plan_surveys().
+  bool is_survey_subject = false;
+  std::set<ServerId> survey_peers;
+  std::set<ServerId> requested_survey_peers;  // Those of the last SurveyRequest.
+  TimePoint survey_request_time;
   // A server that was evicted although its heartbeats arrived is not readmitted during its quarantine.
   TimePoint quarantine_start;
   Duration quarantine{};
@@ -93,6 +100,15 @@ struct ServerView {
   [[nodiscard]] bool is_heard_within(Duration timeout, TimePoint now) const {
     if (now - get_silence(now) < silent_eviction_time) return false;
     return stop.phase == StopPhase::kRunning && !is_presumed_dead() && has_reported() && get_silence(now) < timeout;
+  }
+  [[nodiscard]] bool is_working(Duration failure_timeout, TimePoint now) const {
+    return is_available() && is_heard_within(failure_timeout / 2, now);
+  }
+  [[nodiscard]] bool is_evicted_but_running(Duration failure_timeout, TimePoint now) const {
+    return state == ServerState::kEvicted && is_heard_within(failure_timeout / 2, now);
+  }
+  [[nodiscard]] bool holds_replicas() const {
+    return std::ranges::any_of(threads, [](const ThreadView& thread) { return !thread.heartbeat.replicas.empty(); });
   }
   [[nodiscard]] StoredRegistryReport get_reported_registry() const {
     const ServerHeartbeat& heartbeat = threads.front().heartbeat;

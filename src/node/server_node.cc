@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "wire/ping.h"
 
 namespace chainps {
 namespace {
@@ -61,6 +62,7 @@ void ServerNode::handle_frame(ConnectionId connection, Buffer frame) {
     return;
   }
   const bool is_client = clients_.record_activity(connection);
+  if (!is_client && get_frame_type(frame) == LinkPing::kType) return answer_ping(transport_, connection);
   if (!is_client && service_ != nullptr && service_->try_handle_frame(connection, frame)) return;
   if (!is_client && options_.answer_restore_call) {
     if (Buffer response = options_.answer_restore_call(frame, map_); !response.empty())

@@ -168,12 +168,13 @@ struct SurveyPeer {
 /// A manager repeats this to thread 0 of a server for as long as it needs to know which of `peers` that server reaches.
 struct SurveyRequest {
   static constexpr FrameType kType = FrameType::kSurveyRequest;
+  static constexpr Duration kLifetime = 1500ms;
   std::vector<SurveyPeer> peers;
 };
 
 struct SurveyResult {
   ServerId peer{};
-  bool is_reachable = false;  // A new connection to it has opened within the last second or so.
+  bool is_reachable = false;  // It has accepted a connection, and answers its pings.
 };
 
 inline constexpr Duration kHeartbeatInterval = 50ms;
