@@ -41,6 +41,13 @@ struct ClientOptions {
   /// the socket writes. It takes effect only while the servers have 8 clients or more. Turn it off if the links between
   /// servers are the limit: relaying adds up to half to their traffic. See journal/range-groups.md.
   bool group_ranges = true;
+  /// This many clients on one machine, usually one per process, share the session of their common `worker_id`. Each
+  /// push waits for one of every rank, and they are sent as one, with the gradients of equal ids summed. That saves the
+  /// servers most messages and connections. It is off because it makes one optimizer step of several. Turn it on for
+  /// ranks that step together. See docs/shared-sessions.md and journal/shared-sessions.md.
+  uint32_t ranks_per_session = 1;
+  /// This client's index among those. Rank 0 runs the session, so its close() waits for the others.
+  uint32_t local_rank = 0;
   /// While incomplete calls hold more than this, a new call waits. One call of any size is always admitted.
   size_t max_pending_bytes = size_t{256} << 20;
   /// The result of another client's get_io_thread(), for the same cluster. Null: the client starts its own thread.

@@ -1,6 +1,7 @@
 #include "client/client_core.h"
 
 #include "base/error.h"
+#include "client/shared_backend.h"
 
 namespace chainps {
 namespace {
@@ -32,6 +33,7 @@ std::shared_ptr<ClientCore> ClientCore::connect(const ClusterFile& cluster, Clie
   if (options.merge_pushes && options.atomicity != Atomicity::kRange) {
     throw Error(StatusCode::kInvalidArgument, R"(merge_pushes requires atomicity "range", got "push")");
   }
+  check_shared_session_options(options);
   if (!options.io_thread) options.io_thread = std::make_shared<EventLoopThread>(cluster.read_credentials());
   const SessionOptions session_options{.manager_addresses = cluster.managers,
                                        .worker_name = options.worker_id,
@@ -45,6 +47,7 @@ std::shared_ptr<ClientCore> ClientCore::connect(const ClusterFile& cluster, Clie
   std::shared_ptr<ClientCore> core(new ClientCore(std::move(options)), [](const ClientCore* core) {
     if (!core->io_thread_.is_inherited()) delete core;
   });
+  if (core->options_.ranks_per_session > 1) core->segments_ = std::make_shared<SegmentPool>();
 
   const Deadline deadline = core->begin_blocking_call({});
   const Call call = std::make_shared<CallState>(CallState{.id = Session::kOpenCall});
@@ -56,21 +59,32 @@ std::shared_ptr<ClientCore> ClientCore::connect(const ClusterFile& cluster, Clie
 }
 
 void ClientCore::open_session(const Call& call, const SessionOptions& options) {
-  session_ = std::make_unique<Session>(io_thread_.get_loop(), options, [this, call](const Status& status) {
+  const auto complete_open = [this, call](const Status& status) {
     if (status.is_ok()) {
       const Lock lock(mutex_);
       cluster_id_ = session_->get_cluster_id();
       worker_ = session_->get_worker();
       range_index_ = session_->get_range_index();
-      steps_ = StepTracker(session_->get_commit().step);
+      steps_ = StepTracker(session_->get_last_step());
+      is_open_ = true;
     }
     complete_call(call, status);
-  });
+  };
+  EventLoop& loop = io_thread_.get_loop();
+  session_ = segments_
+                 ? open_shared_session(loop, options, options_.ranks_per_session, options_.local_rank, complete_open)
+                 : open_own_session(loop, options, complete_open);
 }
 
 std::shared_ptr<const RangeIndex> ClientCore::get_range_index() const {
   const Lock lock = lock_state();
   return range_index_;
+}
+
+SegmentPool* ClientCore::get_segments() const {
+  if (!segments_) return nullptr;
+  const Lock lock = lock_state();  // A forked child has no mapping of the segments.
+  return segments_.get();
 }
 
 uint64_t ClientCore::get_last_step() const {
@@ -199,10 +213,8 @@ void ClientCore::cancel_call(const Call& call, const Status& reason) {
   if (call->is_push() || io_thread_.is_inherited()) return;
   Lock lock(mutex_);
   if (call->is_ready) return;
-  enqueue_task(lock, [this, call, status = reason]() mutable {
-    if (!session_) return;
-    status.message += session_->get_managers().describe_last_failure();
-    session_->finish_call(call->id, status);
+  enqueue_task(lock, [this, call, reason] {
+    if (session_) session_->cancel_call(call->id, reason);
   });
   if (io_thread_.is_current_thread()) return;
   lock.lock();
@@ -269,8 +281,9 @@ void ClientCore::await_capacity(Lock& lock, const Deadline& deadline) {
 void ClientCore::enqueue_call(Lock& lock, Submission submission) {
   pending_bytes_ += submission.call->byte_count;
   enqueue_task(lock, [this, submission = std::move(submission)]() mutable {
-    start_submission(*session_, std::move(submission),
-                     [this](const Call& call) { return std::bind_front(&ClientCore::complete_call, this, call); });
+    session_->start_submission(std::move(submission), [this](const Call& call) {
+      return std::bind_front(&ClientCore::complete_call, this, call);
+    });
   });
 }
 
@@ -302,8 +315,8 @@ void ClientCore::complete_call(const Call& call, const Status& status) {
   Lock lock(mutex_);
   call->status = status.is_ok() && call->is_flush ? steps_.take_unreported_failures(call.get()) : status;
   pending_bytes_ -= call->byte_count;
-  if (call->is_push()) steps_.complete_push(call, session_->get_commit().step >= call->step);
-  if (range_index_) {
+  if (call->is_push()) steps_.complete_push(call, session_->get_last_step() >= call->step);
+  if (is_open_) {
     range_index_ = session_->get_range_index();
     counters_ = session_->get_counters();
   }

@@ -6,11 +6,10 @@
 #include <mutex>
 #include <string_view>
 
-#include "client/commands.h"
 #include "client/event_loop_thread.h"
+#include "client/session_backend.h"
 #include "client/step_tracker.h"
 #include "net/cluster_file.h"
-#include "session/session.h"
 
 namespace chainps {
 
@@ -31,7 +30,7 @@ class FlushError : public Error {
   Future future_;
 };
 
-/// Connects the callers' threads with the Session on the I/O thread. Shared by a Client and its futures, and
+/// Connects the callers' threads with the SessionBackend on the I/O thread. Shared by a Client and its futures, and
 /// thread-safe. close() must be called before it is destroyed.
 class ClientCore : public std::enable_shared_from_this<ClientCore> {
  public:
@@ -43,6 +42,8 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
   [[nodiscard]] ClusterId get_cluster_id() const { return cluster_id_; }
   [[nodiscard]] WorkerId get_worker() const { return worker_; }
   [[nodiscard]] std::shared_ptr<const RangeIndex> get_range_index() const;
+  /// Returns the shared memory of a rank, and null unless the session is shared.
+  [[nodiscard]] SegmentPool* get_segments() const;
   [[nodiscard]] uint64_t get_last_step() const;
   [[nodiscard]] ClientCounters get_counters() const;
   [[nodiscard]] bool is_ready(const Call& call) const;
@@ -104,16 +105,18 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
 
   const ClientOptions options_;
   const EventLoopThread& io_thread_;
-  ClusterId cluster_id_{};            // Constant after connect().
-  WorkerId worker_{};                 // Constant after connect().
-  std::unique_ptr<Session> session_;  // Used only by the I/O thread.
-  bool is_running_tasks_ = false;     // Likewise.
+  ClusterId cluster_id_{};                   // Constant after connect().
+  WorkerId worker_{};                        // Constant after connect().
+  std::shared_ptr<SegmentPool> segments_;    // Constant after connect().
+  std::unique_ptr<SessionBackend> session_;  // Used only by the I/O thread.
+  bool is_running_tasks_ = false;            // Likewise.
 
   mutable std::mutex mutex_;  // Guards the members below.
   std::condition_variable state_changed_;
   std::deque<Task> tasks_;
   StepTracker steps_;
-  std::shared_ptr<const RangeIndex> range_index_;  // Null until the session is open.
+  std::shared_ptr<const RangeIndex> range_index_;
+  bool is_open_ = false;
   ClientCounters counters_;
   size_t pending_bytes_ = 0;
   Call close_call_;  // Set once the client is closed.

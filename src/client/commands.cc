@@ -1,6 +1,8 @@
 #include "client/commands.h"
 
+#include "base/check.h"
 #include "client/arguments.h"
+#include "client/session_backend.h"
 #include "session/listing_calls.h"
 
 namespace chainps {
@@ -31,6 +33,9 @@ struct CommandStarter {
     };
     call->id = session.push_pull({}, 0, ignore_status, std::move(command.plan), complete_pull);
   }
+
+  void operator()(const SharedRowsCommand& /*command*/) const { CHAINPS_CHECK(false); }
+  void operator()(const SharedPushPullCommand& /*command*/) const { CHAINPS_CHECK(false); }
 
   void operator()(FlushCommand /*command*/) const { call->id = session.flush(make_completion(call)); }
   void operator()(SyncCommand /*command*/) const { call->id = session.sync(make_completion(call)); }
@@ -70,11 +75,38 @@ struct CommandStarter {
   const CompletionFactory& make_completion;
 };
 
+class OwnSessionBackend final : public SessionBackend {
+ public:
+  OwnSessionBackend(Transport& transport, const SessionOptions& options, Completion open_completion)
+      : session_(transport, options, std::move(open_completion)) {}
+
+  void start_submission(Submission submission, const CompletionFactory& make_completion) override {
+    for (const Table& table : submission.tables) session_.add_table(table.get_handle()->record);
+    std::visit(CommandStarter{session_, submission.call, make_completion}, submission.command);
+  }
+
+  void cancel_call(CallId call, Status status) override {
+    status.message += session_.get_managers().describe_last_failure();
+    session_.finish_call(call, status);
+  }
+
+  [[nodiscard]] ClusterId get_cluster_id() const override { return session_.get_cluster_id(); }
+  [[nodiscard]] WorkerId get_worker() const override { return session_.get_worker(); }
+  [[nodiscard]] uint64_t get_last_step() const override { return session_.get_commit().step; }
+  [[nodiscard]] std::shared_ptr<const RangeIndex> get_range_index() const override {
+    return session_.get_range_index();
+  }
+  [[nodiscard]] ClientCounters get_counters() const override { return session_.get_counters(); }
+
+ private:
+  Session session_;
+};
+
 }  // namespace
 
-void start_submission(Session& session, Submission submission, const CompletionFactory& make_completion) {
-  for (const Table& table : submission.tables) session.add_table(table.get_handle()->record);
-  std::visit(CommandStarter{session, submission.call, make_completion}, submission.command);
+std::unique_ptr<SessionBackend> open_own_session(Transport& transport, const SessionOptions& options,
+                                                 Completion open_completion) {
+  return std::make_unique<OwnSessionBackend>(transport, options, std::move(open_completion));
 }
 
 }  // namespace chainps

@@ -9,6 +9,8 @@
 #include "chainps/client.h"
 #include "client/call_state.h"
 #include "session/session.h"
+#include "shared_session/messages.h"
+#include "shared_session/segment.h"
 
 // A command says what a call asks of the Session. The caller's thread builds it, and the I/O thread starts it.
 // The target of a pointer in a command receives the result, and must live until the call is ready.
@@ -38,6 +40,21 @@ struct PushPullCommand {
 struct PullAfterPushCommand {
   std::shared_ptr<CallState> push;
   PullPlan plan;
+};
+
+/// In a shared session, it replaces the commands above. Its rows are in shared memory.
+struct SharedRowsCommand {
+  RankOperation operation{};
+  std::vector<SharedPart> parts;
+  std::shared_ptr<const SegmentPool::Lease> lease;
+  std::vector<std::pair<std::span<const float>, std::span<float>>> outputs;  // Of a pull, each after its source.
+  std::shared_ptr<CallState> repeated_push;                                  // As for PullAfterPushCommand.
+};
+
+struct SharedPushPullCommand {
+  SharedRowsCommand push_rows;
+  std::shared_ptr<CallState> pull;
+  SharedRowsCommand pull_rows;
 };
 
 struct FlushCommand {};
@@ -73,9 +90,9 @@ struct ListAnonymousPushesCommand {
 };
 
 using SessionCommand =
-    std::variant<PullCommand, PushCommand, PushWithoutStepCommand, PushPullCommand, PullAfterPushCommand, FlushCommand,
-                 SyncCommand, CloseCommand, FenceWorkerCommand, TablesCommand, CountRowsCommand, ListIdsCommand,
-                 ListWorkersCommand, ListAnonymousPushesCommand>;
+    std::variant<PullCommand, PushCommand, PushWithoutStepCommand, PushPullCommand, PullAfterPushCommand,
+                 SharedRowsCommand, SharedPushPullCommand, FlushCommand, SyncCommand, CloseCommand, FenceWorkerCommand,
+                 TablesCommand, CountRowsCommand, ListIdsCommand, ListWorkersCommand, ListAnonymousPushesCommand>;
 
 /// A call on its way to the I/O thread.
 struct Submission {
@@ -86,8 +103,5 @@ struct Submission {
 
 /// Returns the completion that reports a call's outcome to its caller.
 using CompletionFactory = std::function<Completion(const std::shared_ptr<CallState>&)>;
-
-/// Runs on the I/O thread. Sets CallState::id of each call that can be cancelled.
-void start_submission(Session& session, Submission submission, const CompletionFactory& make_completion);
 
 }  // namespace chainps

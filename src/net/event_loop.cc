@@ -87,6 +87,9 @@ void EventLoop::handle_events() {
   for (size_t client_bytes = 0; !unhandled_events_.empty() && client_bytes < kAllClientsBudgetBytes;) {
     if (const epoll_event event = take_event(); event.data.u64 >= HandshakePool::kFirstToken) {
       connector_.handle_event(event.data.u64);
+    } else if (const auto watch = watches_.find(WatchId{event.data.u64}); watch != watches_.end()) {
+      const auto handle_event = watch->second.handle_event;  // It may remove its watch, hence the copy.
+      handle_event();
     } else {
       client_bytes += serve_connection(ConnectionId{event.data.u64}, event.events);
     }
@@ -154,6 +157,22 @@ void EventLoop::adopt_channel(Channel channel, ConnectionHandler& handler) {
   post([this, &handler, channel = std::make_shared<Channel>(std::move(channel))] {
     attach_channel(add_connection(handler), std::move(*channel));
   });
+}
+
+EventLoop::WatchId EventLoop::watch_descriptor(int descriptor, std::function<void()> handle_event) {
+  const WatchId id{++last_connection_id_};
+  if (!poller_.add_descriptor(descriptor, to_underlying(id))) throw_errno("epoll cannot watch another socket");
+  watches_[id] = {descriptor, std::move(handle_event)};
+  return id;
+}
+
+void EventLoop::set_watch_output(WatchId id, bool is_enabled) {
+  poller_.set_events(watches_.at(id).descriptor, to_underlying(id), is_enabled ? EPOLLIN | EPOLLOUT : EPOLLIN);
+}
+
+void EventLoop::remove_watch(WatchId id) {
+  poller_.remove_descriptor(watches_.at(id).descriptor);
+  watches_.erase(id);
 }
 
 ConnectionId EventLoop::open_connection(const Endpoint& endpoint, ConnectionHandler& handler) {

@@ -24,6 +24,8 @@ namespace chainps {
 /// fork() closes the child's copies of all sockets. The child must neither use nor destroy an inherited loop.
 class EventLoop final : public Transport {
  public:
+  enum class WatchId : uint64_t {};
+
   explicit EventLoop(const Credentials& credentials);
   /// Closes the connections without calling their handlers, and drops the tasks that have not run.
   ~EventLoop() override;
@@ -42,6 +44,14 @@ class EventLoop final : public Transport {
   void resolve_addresses(std::span<const std::string> addresses) {
     connector_.get_names().resolve_addresses(addresses);
   }
+
+  /// Calls `handle_event` in each iteration in which `descriptor`, which is no connection, is readable. Throws an
+  /// Error.
+  WatchId watch_descriptor(int descriptor, std::function<void()> handle_event);
+  /// While `is_enabled`, also calls it if the descriptor is writable.
+  void set_watch_output(WatchId id, bool is_enabled);
+  /// Call it before closing the descriptor.
+  void remove_watch(WatchId id);
 
   ConnectionId open_connection(const Endpoint& endpoint, ConnectionHandler& handler) override;
   void prefetch_address(const Endpoint& endpoint) override { connector_.get_names().schedule_prefetch(endpoint); }
@@ -64,6 +74,11 @@ class EventLoop final : public Transport {
   void destroy_timer(TimerId timer) override;
 
  private:
+  struct Watch {
+    int descriptor = -1;
+    std::function<void()> handle_event;
+  };
+
   [[nodiscard]] Connection* find_connection(ConnectionId id) const;
   [[nodiscard]] bool is_idle_worker() const;
   ConnectionId add_connection(ConnectionHandler& handler);
@@ -95,7 +110,8 @@ class EventLoop final : public Transport {
 
   // Shared, so that a connection survives the handler call that closes it.
   boost::unordered_flat_map<ConnectionId, std::shared_ptr<Connection>> connections_;
-  uint64_t last_connection_id_ = 0;
+  boost::unordered_flat_map<WatchId, Watch> watches_;
+  uint64_t last_connection_id_ = 0;  // Or of a watch: both are tokens of `poller_`.
   std::vector<ConnectionId> chain_links_;
   std::vector<ConnectionId> unflushed_connections_;
   std::span<const epoll_event> unhandled_events_;

@@ -1,0 +1,102 @@
+#include "shared_session/merged_rows.h"
+
+#include <map>
+
+namespace chainps {
+namespace {
+
+/// One rank's share of one table.
+struct RankShare {
+  uint32_t rank;
+  const SharedPart* part;
+  SharedRows rows;
+};
+using RankShares = std::vector<RankShare>;
+
+/// Returns the shares by table and kind, each list in the order of `calls`.
+std::map<std::pair<TableId, SectionKind>, RankShares> group_shares(const RankCalls& calls) {
+  std::map<std::pair<TableId, SectionKind>, RankShares> groups;
+  for (const auto& call : calls) {
+    for (size_t index = 0; index < call->rows.size(); ++index) {
+      const SharedPart& part = call->request.parts[index];
+      if (part.row_count > 0) groups[{part.table.id, part.kind}].push_back({call->rank, &part, call->rows[index]});
+    }
+  }
+  return groups;
+}
+
+/// Returns uninitialized memory, which `buffers` owns, for the concatenation of the `field` of all `shares`.
+template <class Value>
+std::span<Value> allocate_concatenation(const RankShares& shares, std::span<Value> SharedRows::* field,
+                                        std::vector<Buffer>& buffers) {
+  size_t count = 0;
+  for (const RankShare& share : shares) count += (share.rows.*field).size();
+  return {reinterpret_cast<Value*>(buffers.emplace_back(Buffer::allocate(count * sizeof(Value))).data()), count};
+}
+
+template <class Value>
+std::span<const Value> concatenate_shares(const RankShares& shares, std::span<Value> SharedRows::* field,
+                                          std::vector<Buffer>& buffers) {
+  if (shares.size() == 1) return shares.front().rows.*field;
+  const std::span<Value> result = allocate_concatenation(shares, field, buffers);
+  auto position = result.begin();
+  for (const RankShare& share : shares) position = std::ranges::copy(share.rows.*field, position).out;
+  return result;
+}
+
+std::string describe_learning_rate(std::optional<float> learning_rate) {
+  return learning_rate ? fmt::format("{}", *learning_rate) : "the default";
+}
+
+void check_learning_rates(const RankShares& shares) {
+  const RankShare& first = shares.front();
+  for (const RankShare& share : shares) {
+    if (first.part->kind != SectionKind::kGradients || share.part->learning_rate == first.part->learning_rate) continue;
+    throw_error(StatusCode::kInvalidArgument,
+                "the learning rate of table {:?} must be equal on all ranks of a shared session, got {} on local_rank "
+                "{} and {} on local_rank {}",
+                first.part->table.spec.name, describe_learning_rate(first.part->learning_rate), first.rank,
+                describe_learning_rate(share.part->learning_rate), share.rank);
+  }
+}
+
+}  // namespace
+
+std::vector<Buffer> build_merged_push(const RangeIndex& ranges, const RankCalls& calls) {
+  std::vector<Buffer> buffers;
+  std::vector<PushPart> parts;
+  for (const auto& [key, shares] : group_shares(calls)) {
+    const SharedPart& part = *shares.front().part;
+    if (!parts.empty() && parts.back().table->id == part.table.id) {
+      throw_error(StatusCode::kInvalidArgument,
+                  "the ranks of a shared session must make the same kind of write to table {:?} in one step",
+                  part.table.spec.name);
+    }
+    check_learning_rates(shares);
+    parts.push_back({&part.table, concatenate_shares(shares, &SharedRows::ids, buffers),
+                     concatenate_shares(shares, &SharedRows::values, buffers), part.kind, part.learning_rate});
+  }
+  return build_push(ranges, parts);
+}
+
+MergedPull::MergedPull(RankCalls calls) : calls_(std::move(calls)) {
+  for (const auto& [key, shares] : group_shares(calls_)) {
+    const RankShare& first = shares.front();
+    std::span<float> output = first.rows.values;
+    if (shares.size() > 1) {
+      output = allocate_concatenation(shares, &SharedRows::values, buffers_);
+      for (size_t offset = 0; const RankShare& share : shares) {
+        copies_.emplace_back(output.subspan(offset, share.rows.values.size()), share.rows.values);
+        offset += share.rows.values.size();
+      }
+    }
+    parts_.push_back(
+        {&first.part->table, concatenate_shares(shares, &SharedRows::ids, buffers_), output, first.part->kind});
+  }
+}
+
+void MergedPull::copy_rows_to_ranks() const {
+  for (const auto& [source, target] : copies_) std::ranges::copy(source, target.begin());
+}
+
+}  // namespace chainps
