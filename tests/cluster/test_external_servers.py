@@ -90,17 +90,17 @@ def test_crash_before_the_next_checkpoint_keeps_the_model_of_external_servers(cl
         kill_processes([server.pid for server in servers])
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="up sometimes names no server; the cause is unknown")
-def test_up_names_the_external_server_that_it_waits_for(cluster, start_process, start_servers):
-    cluster.start("--threads", 1, ranges=4)
-    (server,) = start_servers()
-    wait_for_ring(cluster, 4)
+def test_up_names_the_external_servers_that_it_waits_for(cluster, start_process, start_servers):
+    # They have the only replicas. A server that stopped before the other members of its ranges is not waited for.
+    servers = replace_own_servers(cluster, start_servers)
     push_row(cluster)
     cluster.stop()
-    server.wait(TIMEOUT_S)
+    for server in servers:
+        server.wait(TIMEOUT_S)
     up = start_process("chainps", "up", "--data-dir", cluster.data_directory)
-    wait_until(lambda: "external-0" in up.log_file.read_text())
-    start_servers()
+    wait_until(lambda: "external-" in up.log_file.read_text())
+    assert "is serving" not in up.log_file.read_text()
+    start_servers(3)
     wait_until_serving(up)
     assert push_row(cluster) == 2
 

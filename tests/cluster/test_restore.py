@@ -238,7 +238,8 @@ def test_managers_finish_a_restore_after_a_crash_of_the_command_and_of_nodes(nam
             cluster.network.limit_rate(name, 10)
         cluster.network.heal_links()
         wait_until(lambda: list_loaders(cluster))
-    assert "restore of a checkpoint has not finished" in cluster.run_command("status").stdout
+    # Each command asks any manager, and one of them may not have noticed the restore yet.
+    wait_until(lambda: "restore of a checkpoint has not finished" in cluster.run_command("status").stdout)
     FAULTS[fault](cluster)
     if phase == "before_first_map":
         cluster.network.heal_links()

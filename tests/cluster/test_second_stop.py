@@ -80,6 +80,8 @@ def test_stop_after_a_staggered_start_needs_space_for_one_save(namespace_cluster
     cluster.run_command("stop")
     for name in cluster.servers:
         cluster.processes[name].wait()
+        # The limit only had to admit the model. One above the size of the disk would admit copies that cannot be saved.
+        cluster.node_commands[name] = [word for word in cluster.node_commands[name] if "--disk-limit" not in str(word)]
     cluster.start_nodes(*cluster.servers[:4])
     cluster.wait_for_status(lambda status: list_servers(status, "serving") == cluster.servers[:4])
     time.sleep(2)  # The repair gives these servers ranges of the other two.
