@@ -1,5 +1,7 @@
 #include "launcher/cluster_stop.h"
 
+#include <sys/statvfs.h>
+
 #include <csignal>
 
 #include "base/containers.h"
@@ -71,6 +73,29 @@ bool is_restore_waiting(const ClusterFile& cluster) try {
   return status.restore && status.map.ranges.empty();
 } catch (const Error&) {
   return false;
+}
+
+/// A server that saves has left the service for good, so `down` starts no save that the disk would refuse.
+void check_space_for_saves(const fs::path& data_directory, const ClusterFile& cluster, const ClusterRecord& record) {
+  uint64_t required_bytes = kMiB;  // For maps and stop markers.
+  uint64_t replaced_bytes = 0;
+  try {
+    for (const ServerStatus& server : fetch_status(cluster, kStatusTimeout).servers) {
+      if (!server.is_reachable || find_element(record.nodes, server.info.name, &LocalNode::name) == nullptr) continue;
+      if (server.stop_phase != StopPhase::kRunning || record.options.durability == Durability::kDisk) continue;
+      for (const ReplicaReport& replica : server.replicas) required_bytes += replica.state_bytes;
+      for (const auto& entry : fs::directory_iterator(cluster.servers_directory / server.info.name))
+        if (entry.path().extension() == ".snapshot") replaced_bytes += entry.file_size();
+    }
+  } catch (const std::exception&) {
+    required_bytes = kMiB;
+  }
+  struct statvfs disk{};
+  if (statvfs(data_directory.c_str(), &disk) != 0 || disk.f_blocks == 0) return;
+  const uint64_t free_bytes = disk.f_files > 0 && disk.f_favail == 0 ? 0 : disk.f_bavail * disk.f_frsize;
+  if (free_bytes >= kMiB && free_bytes + replaced_bytes >= required_bytes) return;
+  throw_error(StatusCode::kIoError, "No space left on device: the servers' saves need {} bytes in {:?}", required_bytes,
+              data_directory.native());
 }
 
 /// Returns an error if it is not known that the servers have saved the model.
@@ -149,12 +174,15 @@ StopOutcome save_model(const fs::path& data_directory, ClusterRecord& record, co
       }
       checkpoint_error = error.what();
     }
+    std::string_view consequence;
     try {
+      if (!is_launcher && has_running_node(record, NodeRole::kServer))
+        check_space_for_saves(data_directory, cluster, record);
+      consequence = ", but may serve no worker";
       if (record.has_model()) outcome.status = stop_servers(cluster, record, timeout, server_exits);
     } catch (const Error& error) {
       throw_error(
-          error.get_code(), "the stop is incomplete, so the cluster keeps running, but may serve no worker: {}{}",
-          error.what(),
+          error.get_code(), "the stop is incomplete, so the cluster keeps running{}: {}{}", consequence, error.what(),
           outcome.checkpoint
               ? fmt::format(
                     ". To give up the pushes after the checkpoint {:?}, run 'down --discard', and later 'up --restore'",

@@ -485,7 +485,6 @@ def test_down_fails_if_it_writes_no_output(cluster, tmp_path):
     assert "wrote nothing" in run_down(cluster, "--output", tmp_path / "other", expect_success=False).stderr
 
 
-@pytest.mark.xfail(raises=chainps.TimeoutError, reason="servers leave the service before they find the disk full")
 def test_down_on_a_full_disk_succeeds_or_leaves_a_serving_cluster(namespace_cluster, tmp_path):
     cluster = Cluster(tmp_path / "small")
     cluster.data_directory.mkdir()
@@ -523,9 +522,8 @@ def test_down_on_a_full_disk_writes_its_output_and_reports_no_success(namespace_
         assert "No space left" in error and str(tmp_path / "final") in error
         for path in cluster.data_directory.glob("filler*"):
             path.unlink()
-        wait_until(lambda: all(has_exited(pid) for name, pid in read_node_pids(cluster).items() if "server" in name))
         for arguments in ([], ["--restore", tmp_path / "final"]):
-            crash_cluster(cluster)  # The full disk may have ended etcd, without which `down` confirms no save.
+            cluster.stop()
             cluster.start(*arguments)
             assert push_row(cluster) == 2
     finally:
