@@ -26,6 +26,8 @@ bool is_later_snapshot(const DataFileName& name, const DataFileName& earlier) {
          name.server != earlier.server && name.map_version > earlier.map_version;
 }
 
+bool is_released(const DataFile& file) { return file.use_count() == 1; }
+
 }  // namespace
 
 std::optional<DataFileName> DataFileName::parse_text(std::string_view text) {
@@ -241,8 +243,11 @@ bool DataDirectory::holds_snapshot(const Arc& arc) const {
   });
 }
 
+bool DataDirectory::has_unreclaimed_files() const {
+  return pending_removal_count_ > 0 || std::ranges::any_of(own_files_, is_released);
+}
+
 void DataDirectory::remove_released_files() {
-  const auto is_released = [](const DataFile& file) { return file.use_count() == 1; };
   for (const DataFile& file : own_files_) {
     if (!is_released(file)) continue;
     const DataFileName name = get_name(file);
@@ -251,6 +256,11 @@ void DataDirectory::remove_released_files() {
     // A snapshot that has replaced that of an earlier stop gives way only to a later one.
     CHAINPS_CHECK(!replaced_arcs_.contains(name.arc) || holds_snapshot(name.arc));
     file_system_.remove_file(*file);
+    ++pending_removal_count_;
+    file_system_.measure_free_bytes(*file, [this](uint64_t free_bytes) {  // Operations on one path run in order.
+      --pending_removal_count_;
+      record_free_bytes(free_bytes);
+    });
   }
   std::erase_if(own_files_, is_released);
 }

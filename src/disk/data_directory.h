@@ -104,6 +104,8 @@ class DataDirectory {
   [[nodiscard]] bool has_stopped_without_map(ServerId server) const;
 
   void remove_released_files();
+  /// Whether the budget does not show the space of every released file yet.
+  [[nodiscard]] bool has_unreclaimed_files() const;
   /// Removes the inherited files of the servers that their ranges no longer name. Another cluster's files stay.
   void remove_obsolete_inherited_files();
   /// Removes the files of the clusters that restores have replaced by this one. Call it once the restore has finished.
@@ -171,6 +173,7 @@ class DataDirectory {
   uint64_t last_number_ = 0;
   DiskBudget budget_;
   MapVersion budget_map_version_{};
+  size_t pending_removal_count_ = 0;
   bool is_space_awaited_ = false;  // Since the last measurement began.
   /// Since then no snapshot has been awaited, and the free space has stayed at about `shortage_free_bytes_`.
   TimePoint shortage_start_time_;

@@ -24,6 +24,8 @@ class DiskBudget {
   [[nodiscard]] bool has_space_for_snapshot(uint64_t snapshot_bytes) const {
     return free_bytes_ >= concurrent_snapshot_count_ * snapshot_bytes;
   }
+  /// The free space of one replica after such snapshots, and a margin that lets pushes continue during them.
+  [[nodiscard]] uint64_t get_spare_bytes(uint64_t snapshot_bytes) const;
   /// Whether a replica should reclaim `obsolete_bytes` now, because its snapshot may not fit later.
   [[nodiscard]] bool needs_compaction(uint64_t snapshot_bytes, uint64_t obsolete_bytes) const;
   /// Returns LogPersistence::get_push_limit(). With `awaits_snapshot`, the replica writes or needs a snapshot.
@@ -36,8 +38,6 @@ class DiskBudget {
  private:
   /// The free space of one replica after the snapshots and `margin_bytes`.
   [[nodiscard]] uint64_t compute_remaining_bytes(uint64_t snapshot_bytes, uint64_t margin_bytes) const;
-  /// With a margin that lets pushes continue during a snapshot.
-  [[nodiscard]] uint64_t get_spare_bytes(uint64_t snapshot_bytes) const;
   /// With only the margin that one fragment in flight needs.
   [[nodiscard]] uint64_t get_usable_bytes(uint64_t snapshot_bytes) const;
 

@@ -199,6 +199,10 @@ bool ReplicaWriter::is_compaction_due() const {
 void ReplicaWriter::compact_if_due() {
   if (get_push_limit() == 0) disk_.directory.await_free_space(/*awaits_snapshot=*/next_ || is_compaction_due());
   if (!is_compaction_due() || disk_.compaction_token.use_count() > 1 || log_.get_state().tables.is_shared()) return;
+  // The entries in flight may not fit beside a snapshot that needs the whole margin, so it waits for space that is due.
+  if (disk_.directory.get_budget().get_spare_bytes(count_live_bytes(log_)) == 0 &&
+      disk_.directory.has_unreclaimed_files())
+    return;
   record_probe("compaction");
   compaction_token_ = disk_.compaction_token;
   start_snapshot();
