@@ -37,6 +37,9 @@ struct TablePull {
   Table table;
   std::span<const uint64_t> ids;  // May contain duplicates.
   std::span<float> output;        // ids.size() rows of dim values.
+  /// Instead of `output`: receives the bits of the values in bfloat16, rounded to nearest. If every part of a pull has
+  /// such an output, the servers round the rows, which halves their bytes in transit.
+  std::span<uint16_t> bfloat16_output = {};
 };
 
 /// What one table's part of a push does. Parts of different kinds are applied together, atomically.
@@ -61,6 +64,9 @@ struct TablePush {
   std::optional<float> learning_rate;  // Replaces the optimizer's for this push.
   WriteKind kind = WriteKind::kDefault;
   std::shared_ptr<PushGuard> guard = {};  // Set by ShardLease. The whole push takes effect only while the lease lasts.
+  /// Instead of `values`: the bits of bfloat16 values. Such gradients take half the bytes in transit, unless `ids` has
+  /// duplicates, whose sums are exact in float32, and ClientOptions::bfloat16 is false.
+  std::span<const uint16_t> bfloat16_values = {};
 };
 
 struct PushOptions {

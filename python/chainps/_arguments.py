@@ -96,11 +96,62 @@ def convert_values(parameter: str, values: ArrayLike, expected_shape: tuple[int,
     array = _convert_array(parameter, values)
     if array.dtype.kind not in "fiu":
         raise ArgumentTypeError(f"{parameter} must have a floating-point or integer dtype, got {array.dtype}")
+    _check_shape(parameter, array, expected_shape)
+    return _make_contiguous(array, np.float32)
+
+
+def convert_gradients(parameter: str, values: ArrayLike, expected_shape: tuple[int, ...]) -> NDArray[Any]:
+    """Like `convert_values`, but returns bfloat16 values as their bits, in uint16. Those are not copied either."""
+    if (bits := _view_bfloat16_bits(parameter, values)) is None:
+        return convert_values(parameter, values, expected_shape)
+    _check_shape(parameter, bits, expected_shape)
+    return _make_contiguous(bits, np.uint16)
+
+
+def convert_output(parameter: str, output: Any, expected_shape: tuple[int, ...]) -> NDArray[Any]:
+    """Returns a view of `output`: float32, or the bits of bfloat16 in uint16."""
+    torch = sys.modules.get("torch")
+    if torch is not None and isinstance(output, torch.Tensor):
+        if not output.is_cpu or output.requires_grad or output.is_neg():
+            raise InvalidArgumentError(
+                f"{parameter} must be a plain tensor in host memory, got device={output.device} and "
+                f"requires_grad={output.requires_grad}"
+            )
+    else:
+        check_type(parameter, output, np.ndarray, "a NumPy array or a PyTorch tensor")
+    if (array := _view_bfloat16_bits(parameter, output)) is None:
+        if output.dtype != (np.float32 if isinstance(output, np.ndarray) else sys.modules["torch"].float32):
+            raise ArgumentTypeError(f"{parameter} must have dtype float32 or bfloat16, got {output.dtype}")
+        array = _convert_array(parameter, output)
+    _check_shape(parameter, array, expected_shape)
+    for flag in ("c_contiguous", "aligned", "writeable"):
+        if not getattr(array.flags, flag):
+            raise InvalidArgumentError(f"{parameter} must have {flag}=True, got False")
+    return array
+
+
+def decode_values(values: NDArray[Any]) -> NDArray[np.float32]:
+    """Returns the result of `convert_gradients` as float32."""
+    return (values.astype(np.uint32) << np.uint32(16)).view(np.float32) if values.dtype == np.uint16 else values
+
+
+def _view_bfloat16_bits(parameter: str, values: Any) -> NDArray[np.uint16] | None:
+    """Returns None unless `values` is a bfloat16 tensor, or an array with the bfloat16 dtype of ml_dtypes."""
+    if isinstance(values, np.ndarray):
+        return values.view(np.uint16) if values.dtype.kind == "V" and values.dtype.name == "bfloat16" else None
+    torch = sys.modules.get("torch")
+    if torch is None or not isinstance(values, torch.Tensor) or values.dtype != torch.bfloat16:
+        return None
+    if values.layout != torch.strided:
+        return None
+    return _convert_array(parameter, values.detach().resolve_neg().view(torch.int16)).view(np.uint16)
+
+
+def _check_shape(parameter: str, array: NDArray[Any], expected_shape: tuple[int, ...]) -> None:
     # An empty list has no row dimension, and a scalar tensor is stored with shape (1,).
     is_empty, is_scalar = array.shape == (0,) and 0 in expected_shape, array.shape == () and expected_shape == (1,)
     if array.shape != expected_shape and not is_empty and not is_scalar:
         raise InvalidArgumentError(f"{parameter} must have shape {expected_shape}, got {array.shape}")
-    return _make_contiguous(array, np.float32)
 
 
 def _make_contiguous(array: NDArray[Any], dtype: type[np.generic]) -> NDArray[Any]:

@@ -1,5 +1,5 @@
 from collections.abc import Sequence
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -7,8 +7,9 @@ from numpy.typing import NDArray
 MAX_DIM: int
 VERSION: str
 
-Pull: TypeAlias = tuple[Table, NDArray[np.uint64], NDArray[np.float32]]
-Push: TypeAlias = tuple[Table, NDArray[np.uint64], NDArray[np.float32], float | WriteKind | None]
+# The values are C-contiguous, and either float32 or uint16, which holds the bits of bfloat16.
+Pull: TypeAlias = tuple[Table, NDArray[np.uint64], NDArray[Any]]
+Push: TypeAlias = tuple[Table, NDArray[np.uint64], NDArray[Any], float | WriteKind | None]
 
 def find_distinct_ids(ids: NDArray[np.int64], /) -> tuple[NDArray[np.int64], NDArray[np.int64]]: ...
 def get_default_memory_limit() -> int: ...

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from chainps import _native
-from chainps._arguments import convert_timeout
+from chainps._arguments import convert_timeout, decode_values
 from chainps.errors import ConflictError, ResourceExhaustedError
 
 # A job has its own steps, which are unrelated to the client's. The nth push of a batch has the job step
@@ -121,7 +121,7 @@ class PushWindow:
         """Returns whether to send `pushes`, after it has removed their applied parts and added their job step."""
         self.check_push(_list_table_ids(pushes))
         self._is_new_push = False
-        if not all(np.isfinite(push[2]).all() for push in pushes):
+        if not all(np.isfinite(decode_values(push[2])).all() for push in pushes):
             return True  # The client refuses it, also in a repeated batch, so it has no job step.
         if (job_step := self.recorder.find_retried_job_step(step)) is None:
             failed_push = self.recorder.await_last_push(timeout)

@@ -50,6 +50,11 @@ class _OverlaySession:
     def pull(self, pulls: Sequence["_native.Pull"], timeout: float | None) -> None:
         self._native.pull(pulls, timeout)
         for table, ids, output in pulls:
+            if output.dtype != np.float32 and any(write.table.get_id() == table.get_id() for write in self._writes):
+                raise UnsupportedOperationError(
+                    f"out of table {table.get_spec().name!r} must have dtype float32 after a write to that table in "
+                    "one run_once(), got bfloat16"
+                )
             ids, rows = _split_rows(table, ids, output)
             for indices, values, kind in self._find_writes(table, ids):
                 if kind == WriteKind.TRANSFORM:

@@ -31,9 +31,10 @@ from chainps.errors import ArgumentTypeError, ClosedError, ConflictError, Error,
 from chainps.future import Future
 from chainps.initializers import Initializer, Zeros
 from chainps.optimizers import SGD, Optimizer
-from chainps.table import Ids, Rows, Table
+from chainps.table import Ids, Output, Rows, Table
 
 Updates: TypeAlias = Mapping[Table, tuple[Ids, ArrayLike]]
+Outputs: TypeAlias = Mapping[Table, Output] | None
 LearningRates: TypeAlias = float | Mapping[Table, float] | None
 
 # Auxiliary sessions count their steps from here, which distinguishes them from the workers that train.
@@ -62,8 +63,8 @@ def connect(
             same id supersedes this one.
         timeout: The default timeout of every blocking call, this one included, in seconds. None selects 60.
         max_pending_bytes: While incomplete calls hold more memory than this, a new call waits.
-        bfloat16: Rounds gradients and pulled rows to 8 significant bits in transit, which halves their bytes. Arrays
-            and stored rows remain float32.
+        bfloat16: Rounds gradients and pulled rows to 8 significant bits in transit, which halves their bytes. Stored
+            rows remain float32.
     """
     if worker_id == "":
         raise InvalidArgumentError("worker_id must not be empty; None selects an anonymous worker")
@@ -186,14 +187,21 @@ class Client:
         """Deletes a table and its rows. After a timeout, call it again to finish."""
         self._native.drop_table(convert_string("name", name), convert_timeout(timeout))
 
-    def pull(self, ids: Mapping[Table, Ids], *, timeout: float | None = None) -> dict[Table, Rows]:
-        """Reads rows of several tables in one round trip. They reflect every push acknowledged to this worker."""
-        pulls, rows = _make_pulls(ids)
+    def pull(self, ids: Mapping[Table, Ids], *, out: Outputs = None, timeout: float | None = None) -> dict[Table, Rows]:
+        """Reads rows of several tables in one round trip. They reflect every push acknowledged to this worker.
+
+        Args:
+            out: For any of the tables, the array or tensor to fill and return instead of a new array. It is
+                C-contiguous and in host memory, and has dtype float32 or bfloat16. After an error its content is
+                unspecified.
+        """
+        pulls, rows = _make_pulls(ids, out)
         self._native.pull(pulls, convert_timeout(timeout))
         return rows
 
-    def pull_async(self, ids: Mapping[Table, Ids]) -> Future[dict[Table, Rows]]:
-        pulls, rows = _make_pulls(ids)
+    def pull_async(self, ids: Mapping[Table, Ids], *, out: Outputs = None) -> Future[dict[Table, Rows]]:
+        """Like `pull`. `out` is written until the future is done or dropped."""
+        pulls, rows = _make_pulls(ids, out)
         return Future(self._native.pull_async(pulls), rows, self)
 
     def push(
@@ -232,6 +240,7 @@ class Client:
         step: int | None = None,
         *,
         lr: LearningRates = None,
+        out: Outputs = None,
         timeout: float | None = None,
     ) -> dict[Table, Rows]:
         """Like `push(updates)` followed by `pull(ids)`, in one round trip and with half the messages.
@@ -240,9 +249,9 @@ class Client:
         whether only the pull failed. Repeating the call with its step is safe.
         """
         pushes = _make_pushes(updates, "gradients", lr)
-        pulls, rows = _make_pulls(ids)  # A deferred write that this publishes precedes the push.
+        pulls, rows = _make_pulls(ids, out)  # A deferred write that this publishes precedes the push.
         if not self._admit_push(pushes, step, timeout):
-            return self.pull(ids, timeout=timeout)
+            return self.pull(ids, out=out, timeout=timeout)
         self._run_push(
             lambda receipt: self._native.push_pull(pushes, pulls, convert_step(step), convert_timeout(timeout), receipt)
         )
@@ -498,10 +507,16 @@ def _check_table_keys(parameter: str, mapping: Mapping[Table, Value]) -> None:
         check_type(f"each key of {parameter}", table, Table, "a chainps.Table")
 
 
-def _make_pulls(ids: Mapping[Table, Ids]) -> tuple[list["_native.Pull"], dict[Table, Rows]]:
+def _make_pulls(ids: Mapping[Table, Ids], out: Outputs = None) -> tuple[list["_native.Pull"], dict[Table, Rows]]:
     _check_table_keys("ids", ids)
-    pulls = [table._make_pull(table_ids) for table, table_ids in ids.items()]
-    return pulls, {table: rows for table, (_, _, rows) in zip(ids, pulls, strict=True)}
+    outputs = {}
+    if out is not None:
+        _check_table_keys("out", out)
+        outputs = {table.name: output for table, output in out.items() if output is not None}
+        if unused_names := outputs.keys() - {table.name for table in ids}:
+            raise InvalidArgumentError(f"out has table {min(unused_names)!r}, which is not a key of ids")
+    pulls = [table._make_pull(table_ids, outputs.get(table.name)) for table, table_ids in ids.items()]
+    return pulls, {table: outputs.get(table.name, rows) for table, (_, _, rows) in zip(ids, pulls, strict=True)}
 
 
 def _make_pushes(updates: Updates, parameter: str, lr: LearningRates) -> list["_native.Push"]:

@@ -1,13 +1,21 @@
 """Handles of sparse tables and dense tensors."""
 
 import collections
-from typing import TYPE_CHECKING, TypeAlias
+from typing import TYPE_CHECKING, Any, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from chainps import _native
-from chainps._arguments import convert_float, convert_ids, convert_step, convert_timeout, convert_values
+from chainps._arguments import (
+    convert_float,
+    convert_gradients,
+    convert_ids,
+    convert_output,
+    convert_step,
+    convert_timeout,
+    convert_values,
+)
 from chainps.errors import ArgumentTypeError
 from chainps.future import Future
 
@@ -16,6 +24,8 @@ if TYPE_CHECKING:
 
 Ids: TypeAlias = ArrayLike | None
 Rows: TypeAlias = NDArray[np.float32]
+# A C-contiguous NumPy array or PyTorch tensor in host memory, of dtype float32 or bfloat16.
+Output: TypeAlias = Any
 
 _WHOLE_TENSOR = np.empty(0, np.uint64)
 
@@ -44,12 +54,13 @@ class Table:
         size = f"shape={self.shape}" if self.shape else f"dim={self.dim}"
         return f"Table({self.name!r}, {size})"
 
-    def pull(self, ids: Ids = None, *, timeout: float | None = None) -> Rows:
-        """Returns a new array of shape `ids.shape + (dim,)`."""
-        return self.client.pull({self: ids}, timeout=timeout)[self]
+    def pull(self, ids: Ids = None, *, out: Output = None, timeout: float | None = None) -> Rows:
+        """Returns `out`, or by default a new array, of shape `ids.shape + (dim,)`."""
+        return self.client.pull({self: ids}, out=None if out is None else {self: out}, timeout=timeout)[self]
 
-    def pull_async(self, ids: Ids = None) -> Future[Rows]:
-        *_, rows = pull = self._make_pull(ids)
+    def pull_async(self, ids: Ids = None, *, out: Output = None) -> Future[Rows]:
+        pull = self._make_pull(ids, out)
+        rows = pull[2] if out is None else out
         return Future(self.client._native.pull_async([pull]), rows, self.client)
 
     def pull_optimizer_state(self, ids: ArrayLike, *, timeout: float | None = None) -> Rows:
@@ -118,14 +129,16 @@ class Table:
             raise ArgumentTypeError(f"ids of the sparse table {self.name!r} must be integers, got None")
         return _WHOLE_TENSOR, self.shape
 
-    def _make_pull(self, ids: Ids) -> "_native.Pull":
+    def _make_pull(self, ids: Ids, out: Output = None) -> "_native.Pull":
         id_array, shape = self._select_rows(ids)
+        rows = np.empty(shape, np.float32) if out is None else convert_output(f"out of table {self.name!r}", out, shape)
         pull_counts[self.name] += 1
-        return self._native, id_array, np.empty(shape, np.float32)
+        return self._native, id_array, rows
 
     def _make_push(self, update: tuple[Ids, ArrayLike], parameter: str, lr: float | None) -> "_native.Push":
         if not isinstance(update, tuple | list) or len(update) != 2:
             raise ArgumentTypeError(f"table {self.name!r} requires a pair (ids, {parameter}), got {update!r:.80}")
         id_array, shape = self._select_rows(update[0])
-        values = convert_values(f"{parameter} of table {self.name!r}", update[1], shape)
+        convert = convert_gradients if parameter == "gradients" else convert_values
+        values = convert(f"{parameter} of table {self.name!r}", update[1], shape)
         return self._native, id_array, values, None if lr is None else convert_float("lr", lr)

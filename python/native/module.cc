@@ -25,10 +25,12 @@ namespace py = pybind11;
 
 template <class Element>
 using Array = py::array_t<Element, py::array::c_style>;
-using Pulls = std::vector<std::tuple<Table, Array<uint64_t>, Array<float>>>;
+/// Float32 values, or the bits of bfloat16 values. It is never converted, because a copy would lose what a pull writes.
+using Values = py::array;
+using Pulls = std::vector<std::tuple<Table, Array<uint64_t>, Values>>;
 /// The learning rate of a part of a push, or its kind.
 using PushSetting = std::variant<std::monostate, WriteKind, float>;
-using Pushes = std::vector<std::tuple<Table, Array<uint64_t>, Array<float>, PushSetting>>;
+using Pushes = std::vector<std::tuple<Table, Array<uint64_t>, Values, PushSetting>>;
 using WithoutGil = py::call_guard<GilRelease>;
 
 /// A future that owns the outputs of its call, and cancels the call before it releases them.
@@ -61,15 +63,36 @@ class PushReceipt {
 };
 
 /// In C++, empty ids select a whole tensor. In Python that takes None, which comes with values.
-bool selects_no_block(const Table& table, const Array<uint64_t>& ids, const Array<float>& values) {
+bool selects_no_block(const Table& table, const Array<uint64_t>& ids, const Values& values) {
   return !table.get_spec().tensor_shape.empty() && ids.size() == 0 && values.size() == 0;
+}
+
+bool is_bfloat16(const Values& values) {
+  if (py::isinstance<Array<float>>(values)) return false;
+  if (py::isinstance<Array<uint16_t>>(values)) return true;
+  throw py::type_error("values must be a C-contiguous array of float32 or uint16");
+}
+
+template <class Element>
+std::span<Element> view_output(Values& values) {
+  return {static_cast<Element*>(values.mutable_data()), static_cast<size_t>(values.size())};
+}
+
+template <class Element>
+std::span<const Element> view_input(const Values& values) {
+  return {static_cast<const Element*>(values.data()), static_cast<size_t>(values.size())};
 }
 
 std::vector<TablePull> convert_pulls(Pulls& pulls) {
   std::vector<TablePull> result;
   for (auto& [table, ids, output] : pulls) {
     if (selects_no_block(table, ids, output)) continue;
-    result.push_back({table, std::span(ids.data(), ids.size()), std::span(output.mutable_data(), output.size())});
+    TablePull& pull = result.emplace_back(TablePull{table, std::span(ids.data(), ids.size())});
+    if (is_bfloat16(output)) {
+      pull.bfloat16_output = view_output<uint16_t>(output);
+    } else {
+      pull.output = view_output<float>(output);
+    }
   }
   return result;
 }
@@ -91,9 +114,14 @@ std::vector<TablePush> convert_pushes(const Pushes& pushes) {
   std::vector<TablePush> result;
   for (const auto& [table, ids, values, setting] : pushes) {
     if (selects_no_block(table, ids, values)) continue;
-    result.push_back({table, std::span(ids.data(), ids.size()), std::span(values.data(), values.size())});
-    if (const auto* learning_rate = std::get_if<float>(&setting)) result.back().learning_rate = *learning_rate;
-    if (const auto* kind = std::get_if<WriteKind>(&setting)) result.back().kind = *kind;
+    TablePush& push = result.emplace_back(TablePush{table, std::span(ids.data(), ids.size())});
+    if (is_bfloat16(values)) {
+      push.bfloat16_values = view_input<uint16_t>(values);
+    } else {
+      push.values = view_input<float>(values);
+    }
+    if (const auto* learning_rate = std::get_if<float>(&setting)) push.learning_rate = *learning_rate;
+    if (const auto* kind = std::get_if<WriteKind>(&setting)) push.kind = *kind;
   }
   return result;
 }

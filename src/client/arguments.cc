@@ -1,7 +1,6 @@
 #include "client/arguments.h"
 
 #include <algorithm>
-#include <bit>
 #include <functional>
 #include <numeric>
 
@@ -60,6 +59,12 @@ std::span<const uint64_t> select_ids(const TableHandle& table, SectionKind kind,
               element_count, ids.size() * dim, ids.size(), dim);
 }
 
+size_t count_values(const TableHandle& table, std::string_view parameter, size_t float_count, size_t bfloat16_count) {
+  if (float_count == 0 || bfloat16_count == 0) return float_count + bfloat16_count;
+  throw_error(kInvalid, "table {0:?}: {1} has {2} elements and bfloat16_{1} has {3}, but one must be empty",
+              table.record.spec.name, parameter, float_count, bfloat16_count);
+}
+
 SectionKind select_section_kind(WriteKind kind, SectionKind default_kind) {
   if (kind == WriteKind::kDefault) return default_kind;
   if (kind == WriteKind::kAssignState) return SectionKind::kAssignState;
@@ -90,8 +95,12 @@ std::vector<PullPart> make_pull_parts(ClusterId cluster_id, const std::vector<Ta
   parts.reserve(pulls.size());
   for (const TablePull& pull : pulls) {
     const TableHandle& table = get_handle(cluster_id, pull.table);
-    parts.push_back(
-        {&table.record, select_ids(table, kind, pull.ids, "output", pull.output.size()), pull.output, kind});
+    const size_t element_count = count_values(table, "output", pull.output.size(), pull.bfloat16_output.size());
+    parts.push_back({&table.record,
+                     select_ids(table, kind, pull.ids, "output", element_count),
+                     pull.output,
+                     kind,
+                     {reinterpret_cast<Bfloat16*>(pull.bfloat16_output.data()), pull.bfloat16_output.size()}});
   }
   return parts;
 }
@@ -104,8 +113,14 @@ std::vector<PushPart> make_push_parts(ClusterId cluster_id, const std::vector<Ta
     const float learning_rate = push.learning_rate.value_or(table.record.spec.optimizer.learning_rate);
     throw_if_error(validate_learning_rate(learning_rate));
     const SectionKind part_kind = select_section_kind(push.kind, kind);
-    const auto ids = select_ids(table, part_kind, push.ids, "values", push.values.size());
-    parts.push_back({&table.record, ids, push.values, part_kind, learning_rate});
+    const size_t element_count = count_values(table, "values", push.values.size(), push.bfloat16_values.size());
+    const auto ids = select_ids(table, part_kind, push.ids, "values", element_count);
+    parts.push_back({&table.record,
+                     ids,
+                     push.values,
+                     part_kind,
+                     learning_rate,
+                     {reinterpret_cast<const Bfloat16*>(push.bfloat16_values.data()), push.bfloat16_values.size()}});
   }
 
   const auto get_table_id = [](const PushPart& part) { return part.table->id; };
@@ -114,19 +129,6 @@ std::vector<PushPart> make_push_parts(ClusterId cluster_id, const std::vector<Ta
     throw_error(kInvalid, "table {:?} appears more than once in the push", repeated->table->spec.name);
   }
   return parts;
-}
-
-uint64_t compute_fingerprint(std::span<const PushPart> parts) {
-  uint64_t hash = 0;
-  for (const PushPart& part : parts) {
-    const uint32_t fields[] = {to_underlying(part.table->id), to_underlying(part.kind),
-                               std::bit_cast<uint32_t>(part.learning_rate.value_or(0))};
-    for (const auto bytes :
-         {std::as_bytes(std::span<const uint32_t>(fields)), std::as_bytes(part.ids), std::as_bytes(part.values)}) {
-      hash = hash_bytes(bytes, hash);
-    }
-  }
-  return hash;
 }
 
 }  // namespace chainps

@@ -46,12 +46,17 @@ std::vector<Table> request_tables(ClientCore& core, std::string_view call_name, 
 }
 
 size_t estimate_bytes(const PullPlan& plan) {
-  return plan.partition.get_allocated_bytes() + plan.partition.get_fragments().size() * kRequestOverheadBytes;
+  return plan.partition.get_allocated_bytes() + plan.partition.get_ranges().size() * kRequestOverheadBytes;
+}
+
+PullPlan prepare_pull(const ClientCore& core, const std::vector<TablePull>& pulls, SectionKind kind) {
+  const std::vector<PullPart> parts = make_pull_parts(core.get_cluster_id(), pulls, kind);
+  return plan_pull(*core.get_range_index(), parts, {core.get_options().bfloat16});
 }
 
 Call start_pull(ClientCore& core, const std::vector<TablePull>& pulls, SectionKind kind, const Deadline& deadline,
                 Completion completion = {}) {
-  PullPlan plan = plan_pull(*core.get_range_index(), make_pull_parts(core.get_cluster_id(), pulls, kind));
+  PullPlan plan = prepare_pull(core, pulls, kind);
   Call call = make_call({.byte_count = estimate_bytes(plan)}, std::move(completion));
   return core.submit_call({std::move(call), PullCommand{std::move(plan)}, collect_tables(pulls)}, deadline);
 }
@@ -64,8 +69,7 @@ struct PreparedPush {
 PreparedPush prepare_push(const ClientCore& core, const std::vector<TablePush>& pushes, SectionKind kind,
                           Completion completion) {
   const std::vector<PushPart> parts = make_push_parts(core.get_cluster_id(), pushes, kind);
-  // Hashing first reads the values sequentially, so that the scattered reads of build_push() hit the cache.
-  const Call call = make_call({.fingerprint = compute_fingerprint(parts)}, std::move(completion));
+  const Call call = make_call({.fingerprint = 0}, std::move(completion));
   for (const TablePush& push : pushes) {
     if (!push.guard) continue;
     if (call->guard || core.get_options().atomicity != Atomicity::kPush) {
@@ -74,7 +78,9 @@ PreparedPush prepare_push(const ClientCore& core, const std::vector<TablePush>& 
     }
     call->guard = push.guard;
   }
-  std::vector<Buffer> fragments = build_push(*core.get_range_index(), parts);
+  std::vector<Buffer> fragments =
+      build_push(*core.get_range_index(), parts,
+                 {.rounds_gradients = core.get_options().bfloat16, .fingerprint = &*call->fingerprint});
   for (const Buffer& fragment : fragments) call->byte_count += fragment.size() + kRequestOverheadBytes;
   return {call, std::move(fragments)};
 }
@@ -90,7 +96,7 @@ Call start_push(ClientCore& core, const std::vector<TablePush>& pushes, SectionK
 std::pair<Call, Call> start_push_pull(ClientCore& core, const std::vector<TablePush>& pushes,
                                       const std::vector<TablePull>& pulls, const PushOptions& options,
                                       const Deadline& deadline, Completion completion = {}) {
-  PullPlan plan = plan_pull(*core.get_range_index(), make_pull_parts(core.get_cluster_id(), pulls, SectionKind::kRead));
+  PullPlan plan = prepare_pull(core, pulls, SectionKind::kRead);
   // `completion` receives the push's failure, so flush() must not report it again.
   const auto ignore_status = [](const Status&) {};
   PreparedPush push = prepare_push(core, pushes, SectionKind::kGradients, completion ? ignore_status : Completion{});

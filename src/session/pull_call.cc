@@ -1,9 +1,10 @@
 #include "session/pull_call.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "session/router.h"
+#include "session/row_copy.h"
+#include "wire/bfloat16_frames.h"
 
 namespace chainps {
 namespace {
@@ -16,79 +17,85 @@ bool is_only_fragment_of_range(std::span<const Buffer> fragments, size_t index) 
   return is_first(fragments[index]) && (index + 1 == fragments.size() || is_first(fragments[index + 1]));
 }
 
-/// Returns a request with the header of `first` and the sections of both.
+/// Returns a request with the header of `first`, and the flags and sections of both.
 Buffer concatenate_sections(const Buffer& first, const Buffer& second) {
   const auto first_body = get_body<RequestHeader>(first);
   const auto second_body = get_body<RequestHeader>(second);
   Buffer request = allocate_frame(get_header<RequestHeader>(first), first_body.size() + second_body.size());
+  get_header<RequestHeader>(request).flags |= get_header<RequestHeader>(second).flags;
   std::ranges::copy(second_body, std::ranges::copy(first_body, get_body<RequestHeader>(request).data()).out);
   return request;
 }
 
 }  // namespace
 
-PullPlan plan_pull(const RangeIndex& ranges, std::span<const PullPart> parts) {
+PullPlan plan_pull(const RangeIndex& ranges, std::span<const PullPart> parts, const PullPlanOptions& options) {
+  const bool has_bfloat16_replies = std::ranges::all_of(parts, [&](const PullPart& part) {
+    return part.kind == SectionKind::kRead && (options.rounds_rows || part.output.empty());
+  });
   std::vector<RowPartition::Part> id_parts;
-  std::vector<std::span<float>> outputs;
   id_parts.reserve(parts.size());
-  outputs.reserve(parts.size());
   for (const PullPart& part : parts) {
-    const TableSpec& spec = part.table->spec;
-    const uint32_t dim = get_section_dim(spec, part.kind);
-    id_parts.push_back({{.table = part.table->id, .kind = part.kind, .dim = dim}, part.ids});
+    const uint32_t dim = get_section_dim(part.table->spec, part.kind);
+    const size_t row_bytes = dim * (has_bfloat16_replies ? sizeof(Bfloat16) : sizeof(float));
+    id_parts.push_back({{.table = part.table->id, .kind = part.kind, .dim = dim}, part.ids, row_bytes});
     if (dim == 0) id_parts.back().ids = {};
-    outputs.push_back(part.output);
   }
-  return {{ranges, id_parts}, std::move(outputs)};
+  PullPlan plan{{ranges, id_parts, options.pool}, {parts.begin(), parts.end()}, {}, has_bfloat16_replies, options.pool};
+  for (PullPart& part : plan.parts) part = {.output = part.output, .bfloat16_output = part.bfloat16_output};
+
+  std::vector<RowSlice> remainders(plan.partition.get_ranges().begin(), plan.partition.get_ranges().end());
+  plan.requests.reserve(remainders.size());
+  while (!remainders.empty()) {
+    for (RowSlice& rest : remainders) plan.requests.push_back(plan.partition.take_request(rest, kRowRequestBytes));
+    std::erase_if(remainders, [](const RowSlice& rest) { return rest.rows.empty(); });
+  }
+  return plan;
 }
 
-// A request's tag is the index of its first row in the partition.
+Buffer PullCall::build_request(const RowSlice& slice) const {
+  const uint16_t flags = plan_.has_bfloat16_replies ? kBfloat16Reply : 0;
+  return plan_.partition.build_request({.operation = Operation::kPull, .flags = flags}, slice);
+}
+
+// A request's tag is its index in the plan.
 void PullCall::send_requests() {
-  const RowPartition& partition = plan_.partition;
-  const auto rows = partition.get_rows();
   const Router::Batch batch(get_router());
-  while (next_row_ < rows.size() && requested_bytes_ < kWindowBytes) {
-    const RowPartition::Fragment& fragment = partition.get_fragments()[next_fragment_];
-    const size_t fragment_end = fragment.first_row + fragment.row_count;
-    if (const auto read = fused_reads_.find(fragment.arc); read != fused_reads_.end() && read->second.is_answered) {
-      next_row_ = fragment_end;
-      ++next_fragment_;
+  for (; next_request_ < plan_.requests.size() && requested_bytes_ < kWindowBytes; ++next_request_) {
+    const RowSlice& slice = plan_.requests[next_request_];
+    if (const auto read = fused_reads_.find(slice.arc); read != fused_reads_.end() && read->second.is_answered)
       continue;
-    }
-    const size_t first_row = next_row_;
-    const auto request_rows =
-        partition.get_row_prefix(rows.subspan(first_row, fragment_end - first_row), kTargetRequestBytes);
-    next_row_ += request_rows.size();
-    if (next_row_ == fragment_end) ++next_fragment_;
-    for (const RowPartition::Row& row : request_rows) requested_bytes_ += partition.get_row_bytes(row);
-    send_request(partition.build_request({.operation = Operation::kPull, .arc = fragment.arc}, request_rows),
-                 first_row);
+    Buffer request = build_request(slice);
+    requested_bytes_ += count_reply_bytes(request);
+    send_request(std::move(request), next_request_);
   }
 }
 
 void PullCall::handle_success(const Reply& reply) {
-  requested_bytes_ -= copy_rows(reply.tag, reply.arc, reply.body) * sizeof(uint64_t) + reply.body.size();
+  requested_bytes_ -= reply.body.size();
+  copies_.run_task([this, index = reply.tag, arc = reply.arc, values = reply.body.data(), owner = *reply.frame] {
+    copy_rows(plan_.requests[index], arc, values);
+  });
   send_requests();
 }
 
 void PullCall::fuse_reads(std::span<Buffer> fragments) {
-  const RowPartition& partition = plan_.partition;
-  fused_reads_.reserve(partition.get_fragments().size());
+  fused_reads_.reserve(plan_.partition.get_ranges().size());
   for (size_t index = 0, fused_bytes = 0; index < fragments.size() && fused_bytes < kWindowBytes; ++index) {
-    const RequestHeader header = get_header<RequestHeader>(fragments[index]);
-    const RowPartition::Fragment* read = find_fragment(header.arc);
+    const RowSlice* read = find_range(get_header<RequestHeader>(fragments[index]).arc);
     if (read == nullptr || !is_only_fragment_of_range(fragments, index)) continue;
-    const auto rows = partition.get_rows().subspan(read->first_row, read->row_count);
-    if (partition.get_row_prefix(rows, kTargetRequestBytes).size() < rows.size()) continue;
+    RowSlice rest = *read;
+    if (plan_.partition.take_request(rest, kRowRequestBytes).rows.size() < read->rows.size()) continue;
 
-    const Buffer pull = partition.build_request(header, rows);
-    const size_t value_bytes = count_read_bytes(pull);
+    const Buffer pull = build_request(*read);
+    const size_t value_bytes = count_reply_bytes(pull);
     fragments[index] = concatenate_sections(fragments[index], pull);
-    fused_reads_[header.arc] = {read->first_row, value_bytes};
+    fused_reads_[read->arc] = {value_bytes};
     fused_bytes += fragments[index].size() + value_bytes;
   }
 }
 
+// A recovery may resend the fragment, and the later reply must win, so these copies stay on the session's thread.
 void PullCall::handle_fused_reply(const Reply& reply) {
   const auto position = fused_reads_.find(reply.arc);
   if (position == fused_reads_.end()) return;
@@ -97,35 +104,42 @@ void PullCall::handle_fused_reply(const Reply& reply) {
   const RangeProgress& progress =
       routes.get_route(routes.get_range_index()->find_range_index(reply.arc.first)).progress;
   if (reply.body.size() != round_up(read.value_bytes, kFrameAlignment) || reply.index < progress.highest_index) return;
-  copy_rows(read.first_row, reply.arc, reply.body.first(read.value_bytes));
+  copy_rows(*find_range(reply.arc), reply.arc, reply.body.data());
   read.is_answered = true;
 }
 
-const RowPartition::Fragment* PullCall::find_fragment(const Arc& arc) const {
-  const auto fragments = plan_.partition.get_fragments();
-  const auto position = std::ranges::lower_bound(fragments, arc, {}, &RowPartition::Fragment::arc);
-  return position != fragments.end() && position->arc == arc ? &*position : nullptr;
+const RowSlice* PullCall::find_range(const Arc& arc) const {
+  const auto ranges = plan_.partition.get_ranges();
+  const auto position = std::ranges::lower_bound(ranges, arc, {}, &RowSlice::arc);
+  return position != ranges.end() && position->arc == arc ? &*position : nullptr;
 }
 
-size_t PullCall::copy_rows(size_t first_row, const Arc& arc, std::span<const std::byte> values) {
-  const RowPartition& partition = plan_.partition;
-  size_t row_count = 0;
-  for (size_t row_index = first_row; !values.empty(); ++row_index) {
-    const RowPartition::Row& row = partition.get_rows()[row_index];
-    const SectionHeader& section = partition.get_section(row);
-    // If the range has split, the reply has only some of the request's rows.
-    if (!arc.contains(get_ring_position(section.table, row.id))) continue;
-
-    const auto copy_values = [&](uint32_t id_index) {
-      const std::span<float> output = get_matrix_row(plan_.outputs[row.part_index], id_index, section.dim);
-      std::memcpy(output.data(), values.data(), output.size_bytes());
-    };
-    copy_values(row.id_index);
-    partition.for_each_duplicate(row, copy_values);
-    values = values.subspan(section.dim * sizeof(float));
-    ++row_count;
+void PullCall::copy_rows(RowSlice slice, const Arc& arc, const std::byte* values) const {
+  if (arc.contains(slice.arc.first) && arc.contains(slice.arc.last)) {
+    while (!slice.rows.empty()) values = copy_part_rows(slice.take_part(), values);
+    return;
   }
-  return row_count;
+  // The range has split, so the reply has only some of the request's rows.
+  while (!slice.rows.empty()) {
+    const RowSlice row = slice.take_rows(1);
+    const TableId table = plan_.partition.get_part(row.get_part_index()).section.table;
+    if (arc.contains(get_ring_position(table, row.rows.front().id))) values = copy_part_rows(row, values);
+  }
+}
+
+const std::byte* PullCall::copy_part_rows(const RowSlice& slice, const std::byte* values) const {
+  const PullPart& part = plan_.parts[slice.get_part_index()];
+  const RowPartition::Part& encoding = plan_.partition.get_part(slice.get_part_index());
+  const auto scatter_from = [&](const auto* input) {
+    if (part.output.empty()) return scatter_rows(slice, encoding.section.dim, input, part.bfloat16_output);
+    scatter_rows(slice, encoding.section.dim, input, part.output);
+  };
+  if (plan_.has_bfloat16_replies) {
+    scatter_from(reinterpret_cast<const Bfloat16*>(values));
+  } else {
+    scatter_from(reinterpret_cast<const float*>(values));
+  }
+  return values + slice.rows.size() * encoding.row_bytes;
 }
 
 }  // namespace chainps

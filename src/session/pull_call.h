@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/thread_pool.h"
 #include "session/range_call.h"
 #include "session/row_partition.h"
 
@@ -16,17 +17,31 @@ struct PullPart {
   std::span<const uint64_t> ids;
   std::span<float> output;  // One row per id. The last row may be incomplete.
   SectionKind kind = SectionKind::kRead;
+  std::span<Bfloat16> bfloat16_output = {};  // If not empty, it replaces `output`.
+};
+
+struct PullPlanOptions {
+  /// See ClientOptions::bfloat16. Without it, rows travel as bfloat16 only if all outputs have that type.
+  bool rounds_rows = false;
+  /// Plans the pull, and copies its replies. It must outlive the call.
+  ThreadPool* pool = nullptr;
 };
 
 struct PullPlan {
   RowPartition partition;
-  std::vector<std::span<float>> outputs;  // One per part.
+  std::vector<PullPart> parts;     // Without tables and ids.
+  std::vector<RowSlice> requests;  // The ranges take turns, so that any window of them loads all servers.
+  bool has_bfloat16_replies = false;
+  ThreadPool* pool = nullptr;
 };
 
 /// The result refers only to the outputs. May run on any thread, and `ranges` may be outdated.
-PullPlan plan_pull(const RangeIndex& ranges, std::span<const PullPart> parts);
+PullPlan plan_pull(const RangeIndex& ranges, std::span<const PullPart> parts, const PullPlanOptions& options = {});
 
 /// Requests the rows of a plan, a bounded number of bytes at a time, and copies each reply to the outputs.
+///
+/// With a pool, the copies are complete only once the call is destroyed. Session does that before it reports an
+/// outcome.
 class PullCall final : public RangeCall {
  public:
   PullCall(Router& router, Completion completion, PullPlan plan)
@@ -40,22 +55,24 @@ class PullCall final : public RangeCall {
  private:
   void send_requests() override;
   void handle_success(const Reply& reply) override;
-  /// Returns null if the plan has no fragment with exactly this arc.
-  [[nodiscard]] const RowPartition::Fragment* find_fragment(const Arc& arc) const;
-  /// Copies the `values` of the rows in `arc`, from `first_row` on, to the outputs. Returns the number of rows.
-  size_t copy_rows(size_t first_row, const Arc& arc, std::span<const std::byte> values);
+  [[nodiscard]] Buffer build_request(const RowSlice& slice) const;
+  /// Returns null if the plan has no range with exactly this arc.
+  [[nodiscard]] const RowSlice* find_range(const Arc& arc) const;
+  /// Copies the `values` of those rows of `slice` that are in `arc` to the outputs.
+  void copy_rows(RowSlice slice, const Arc& arc, const std::byte* values) const;
+  /// `slice` has rows of one part. Returns the end of their values.
+  const std::byte* copy_part_rows(const RowSlice& slice, const std::byte* values) const;
 
   struct FusedRead {
-    size_t first_row = 0;
     size_t value_bytes = 0;
     bool is_answered = false;
   };
 
   PullPlan plan_;
   boost::container::flat_map<Arc, FusedRead> fused_reads_;
-  size_t next_fragment_ = 0;
-  size_t next_row_ = 0;
-  size_t requested_bytes_ = 0;  // The ids and values of the unanswered requests.
+  size_t next_request_ = 0;
+  size_t requested_bytes_ = 0;    // The values of the unanswered requests.
+  TaskGroup copies_{plan_.pool};  // They write disjoint rows, and use plan_.
 };
 
 }  // namespace chainps

@@ -1,59 +1,87 @@
 #include "session/push_builder.h"
 
 #include <algorithm>
+#include <atomic>
+#include <bit>
 #include <cmath>
 #include <functional>
 #include <numeric>
 
 #include "base/error.h"
+#include "base/hash.h"
+#include "base/thread_pool.h"
 #include "base/value_check.h"
-#include "session/row_partition.h"
+#include "session/row_copy.h"
 #include "wire/row_records.h"
 
 namespace chainps {
 namespace {
 
-using Row = RowPartition::Row;
+bool needs_row_wise_padding(const PushPart& part) {
+  const TableSpec& spec = part.table->spec;
+  return part.kind == SectionKind::kGradients && !spec.tensor_shape.empty() &&
+         spec.optimizer.kind == OptimizerKind::kRowWiseAdagrad;
+}
 
-RowPartition partition_rows(const RangeIndex& ranges, std::span<const PushPart> parts) {
+RowPartition partition_rows(const RangeIndex& ranges, std::span<const PushPart> parts, ThreadPool* pool) {
   std::vector<RowPartition::Part> id_parts;
   id_parts.reserve(parts.size());
   for (const PushPart& part : parts) {
     const TableSpec& spec = part.table->spec;
+    const uint32_t dim = get_section_dim(spec, part.kind);
     const float learning_rate = part.learning_rate.value_or(spec.optimizer.learning_rate);
     id_parts.push_back({{.table = part.table->id,
                          .kind = part.kind,
-                         .dim = get_section_dim(spec, part.kind),
-                         .learning_rate = learning_rate},
-                        part.ids});
+                         .dim = dim,
+                         .learning_rate = learning_rate,
+                         .definition_version = part.table->get_version(),
+                         .has_default_learning_rate = !part.learning_rate},
+                        part.ids,
+                        sizeof(uint64_t) + dim * sizeof(float)});
   }
-  return {ranges, id_parts};
+  return {ranges, id_parts, pool};
 }
 
-void check_push_size(const RowPartition& partition) {
-  size_t byte_count = 0;
-  for (const Row& row : partition.get_rows()) byte_count += partition.get_row_bytes(row);
-  if (byte_count > kMaxPushBytes) {
-    throw_error(StatusCode::kInvalidArgument, "the push has {} bytes of distinct ids and values, and the limit is {}",
-                byte_count, kMaxPushBytes);
-  }
-}
-
-void merge_row(const RowPartition& partition, const Row& row, const PushPart& part, std::span<float> output) {
-  const auto first = get_matrix_row(part.values, row.id_index, output.size());
-  std::fill(std::copy(first.begin(), first.end(), output.begin()), output.end(), 0.0F);
-  partition.for_each_duplicate(row, [&](uint32_t id_index) {
-    const auto duplicate = get_matrix_row(part.values, id_index, output.size());
-    if (part.kind != SectionKind::kGradients) {
-      std::copy(duplicate.begin(), duplicate.end(), output.begin());
-    } else {
-      std::transform(duplicate.begin(), duplicate.end(), output.begin(), output.begin(), std::plus());
+std::vector<size_t> count_distinct_rows(const RowPartition& partition, size_t part_count) {
+  std::vector<size_t> row_counts(part_count);
+  for (RowSlice rest : partition.get_ranges()) {
+    while (!rest.rows.empty()) {
+      const RowSlice slice = rest.take_part();
+      row_counts[slice.get_part_index()] += slice.rows.size();
     }
-  });
+  }
+  return row_counts;
 }
 
-void check_values(const Section& section, const PushPart& part) {
-  const std::optional<size_t> index = find_invalid_value(section.values, section.header.get_magnitude_limit());
+/// Checks the size of the push, and selects the kind and the row_bytes of each part.
+void select_encodings(RowPartition& partition, std::span<const PushPart> parts, bool rounds_gradients) {
+  const std::vector<size_t> row_counts = count_distinct_rows(partition, parts.size());
+  size_t byte_count = 0;
+  for (size_t index = 0; index < parts.size(); ++index) {
+    const PushPart& part = parts[index];
+    RowPartition::Part& encoding = partition.get_part(index);
+    byte_count += row_counts[index] * encoding.row_bytes;
+    // The sum of duplicates, and the padding, need more than 8 significant bits.
+    const bool is_exact =
+        !part.bfloat16_values.empty() && row_counts[index] == part.ids.size() && !needs_row_wise_padding(part);
+    if (part.kind == SectionKind::kGradients && (rounds_gradients || is_exact)) {
+      encoding.section.kind = SectionKind::kBfloat16Gradients;
+      encoding.row_bytes = sizeof(uint64_t) + encoding.section.dim * sizeof(Bfloat16);
+    } else if (is_optimizer_state(part.kind)) {
+      // A few bytes of optimizer state can create a wide row, and a server's work and memory follow the row.
+      encoding.row_bytes = std::max(encoding.row_bytes, get_record_bytes(part.table->spec));
+    }
+  }
+  if (byte_count > kMaxPushBytes) {
+    throw_error(StatusCode::kInvalidArgument,
+                "the push has {} bytes of distinct ids and float32 values, and the limit is {}", byte_count,
+                kMaxPushBytes);
+  }
+}
+
+template <class Value>
+void check_values(const Section& section, std::span<const Value> values, const PushPart& part) {
+  const std::optional<size_t> index = find_invalid_value(values, section.header.get_magnitude_limit());
   if (!index) return;
   const size_t dim = section.header.dim;
   const uint64_t id = section.ids[*index / dim];
@@ -63,17 +91,16 @@ void check_values(const Section& section, const PushPart& part) {
   throw_error(
       StatusCode::kInvalidArgument,
       "table {:?}: the value of {} is {}; NaN, infinity and gradients whose square overflows float32 are invalid",
-      part.table->spec.name, location, section.values[*index]);
+      part.table->spec.name, location, convert_value<float>(values[*index]));
 }
 
 /// Row-wise Adagrad averages the squares of a whole block's gradients. Padding that has the mean square of the tensor's
 /// elements leaves that average unchanged.
-void pad_row_wise_gradients(const Section& section, const TableSpec& spec) {
-  if (spec.tensor_shape.empty() || spec.optimizer.kind != OptimizerKind::kRowWiseAdagrad) return;
+void pad_row_wise_gradients(std::span<const uint64_t> ids, std::span<float> values, const TableSpec& spec) {
   const uint64_t element_count = count_elements(spec.tensor_shape);
-  const auto last_id = std::ranges::find(section.ids, element_count / spec.dim);
-  if (last_id == section.ids.end()) return;
-  const std::span<float> block = section.values.subspan((last_id - section.ids.begin()) * spec.dim, spec.dim);
+  const auto last_id = std::ranges::find(ids, element_count / spec.dim);
+  if (last_id == ids.end()) return;
+  const std::span<float> block = values.subspan((last_id - ids.begin()) * spec.dim, spec.dim);
   const size_t used_count = element_count % spec.dim;
   double square_sum = 0;
   for (const double gradient : block.first(used_count)) square_sum += gradient * gradient;
@@ -81,41 +108,49 @@ void pad_row_wise_gradients(const Section& section, const TableSpec& spec) {
                     static_cast<float>(std::sqrt(square_sum / static_cast<double>(used_count))));
 }
 
-Buffer build_fragment(const RowPartition& partition, const RequestHeader& header, std::span<const Row> rows,
-                      std::span<const PushPart> parts) {
-  Buffer request = partition.build_request(header, rows);
-  for_each_section(request, [&](const Section& section) {
-    const PushPart& part = parts[rows.front().part_index];
-    const size_t dim = section.header.dim;
-    for (size_t index = 0; index < section.ids.size(); ++index) {
-      merge_row(partition, rows[index], part, section.values.subspan(index * dim, dim));
-    }
-    check_values(section, part);
-    if (part.kind == SectionKind::kGradients) pad_row_wise_gradients(section, part.table->spec);
-    rows = rows.subspan(section.ids.size());
-  });
-  return request;
+/// Writes and checks the values of `section`. Returns the hash of gather_rows().
+uint64_t fill_section(const Section& section, const RowSlice& slice, const PushPart& part) {
+  const size_t dim = section.header.dim;
+  const size_t value_count = section.header.get_value_count();
+  const bool is_bfloat16_input = !part.bfloat16_values.empty();
+  auto* const bfloat16_output = reinterpret_cast<Bfloat16*>(section.get_value_bytes().data());
+  if (section.header.is_bfloat16() && is_bfloat16_input && slice.duplicates.empty() && !needs_row_wise_padding(part)) {
+    const uint64_t hash = gather_rows(slice, dim, part.bfloat16_values, false, bfloat16_output);
+    check_values<Bfloat16>(section, {bfloat16_output, value_count}, part);
+    return hash;
+  }
+
+  std::span<float> values = section.values;
+  Buffer storage;
+  if (section.header.is_bfloat16()) {
+    storage = Buffer::allocate(value_count * sizeof(float));
+    values = {reinterpret_cast<float*>(storage.data()), value_count};
+  }
+  const bool sums_duplicates = part.kind == SectionKind::kGradients;
+  const uint64_t hash = is_bfloat16_input
+                            ? gather_rows(slice, dim, part.bfloat16_values, sums_duplicates, values.data())
+                            : gather_rows(slice, dim, part.values, sums_duplicates, values.data());
+  check_values<float>(section, values, part);
+  if (needs_row_wise_padding(part)) pad_row_wise_gradients(section.ids, values, part.table->spec);
+  if (section.header.is_bfloat16()) encode_bfloat16(values, bfloat16_output);
+  return hash;
 }
 
-/// A few bytes of optimizer state can create a wide row, and a server's work and memory follow the row.
-size_t limit_request_bytes(std::span<const PushPart> parts, size_t target_request_bytes) {
-  size_t request_bytes = target_request_bytes;
+uint64_t hash_part_settings(std::span<const PushPart> parts) {
+  uint64_t hash = 0;
   for (const PushPart& part : parts) {
-    if (!is_optimizer_state(part.kind)) continue;
-    const TableSpec& spec = part.table->spec;
-    const size_t row_count = target_request_bytes / get_record_bytes(spec) + 1;
-    request_bytes = std::min(request_bytes, row_count * (sizeof(uint64_t) + sizeof(float) * get_state_dim(spec)));
+    const uint32_t fields[] = {to_underlying(part.table->id), to_underlying(part.kind),
+                               std::bit_cast<uint32_t>(part.learning_rate.value_or(0))};
+    hash = hash_bytes(std::as_bytes(std::span(fields)), hash);
   }
-  return request_bytes;
+  return hash;
 }
 
 Buffer build_placeholder(const RangeIndex& ranges) {
   const uint64_t id = 0;
   const RowPartition::Part part{{.table = kPlaceholderTable, .kind = SectionKind::kGradients}, {&id, 1}};
   const RowPartition partition(ranges, {&part, 1});
-  return partition.build_request(
-      {.operation = Operation::kStage, .arc = partition.get_fragments()[0].arc, .total_row_count = 1},
-      partition.get_rows());
+  return partition.build_request({.operation = Operation::kStage, .total_row_count = 1}, partition.get_ranges()[0]);
 }
 
 }  // namespace
@@ -124,25 +159,36 @@ uint64_t count_elements(const std::vector<uint64_t>& shape) {
   return std::accumulate(shape.begin(), shape.end(), uint64_t{1}, std::multiplies());
 }
 
-std::vector<Buffer> build_push(const RangeIndex& ranges, std::span<const PushPart> parts, size_t target_request_bytes) {
-  const RowPartition partition = partition_rows(ranges, parts);
-  if (partition.get_rows().empty()) return {build_placeholder(ranges)};
-  check_push_size(partition);
-  const size_t request_bytes = limit_request_bytes(parts, target_request_bytes);
+std::vector<Buffer> build_push(const RangeIndex& ranges, std::span<const PushPart> parts,
+                               const PushBuildOptions& options) {
+  if (options.fingerprint != nullptr) *options.fingerprint = hash_part_settings(parts);
+  RowPartition partition = partition_rows(ranges, parts, options.pool);
+  if (partition.get_row_count() == 0) return {build_placeholder(ranges)};
+  select_encodings(partition, parts, options.rounds_gradients);
 
-  std::vector<Buffer> requests;
-  requests.reserve(partition.get_fragments().size());
-  for (const RowPartition::Fragment& fragment : partition.get_fragments()) {
-    std::span<const Row> rows = partition.get_rows().subspan(fragment.first_row, fragment.row_count);
-    RequestHeader header{.operation = Operation::kStage,
-                         .arc = fragment.arc,
-                         .total_row_count = static_cast<uint32_t>(partition.get_rows().size())};
-    for (; !rows.empty(); ++header.fragment_index) {
-      const auto request_rows = partition.get_row_prefix(rows, request_bytes);
-      requests.push_back(build_fragment(partition, header, request_rows, parts));
-      rows = rows.subspan(request_rows.size());
-    }
+  std::vector<std::pair<RowSlice, uint32_t>> fragments;  // With their fragment_index.
+  fragments.reserve(partition.get_ranges().size());
+  for (RowSlice rest : partition.get_ranges()) {
+    for (uint32_t fragment_index = 0; !rest.rows.empty(); ++fragment_index)
+      fragments.emplace_back(partition.take_request(rest, options.request_bytes), fragment_index);
   }
+
+  std::vector<Buffer> requests(fragments.size());
+  std::atomic<uint64_t> hash_sum = 0;
+  run_parallel(options.pool, fragments.size(), [&](size_t index) {
+    RowSlice rest = fragments[index].first;
+    requests[index] = partition.build_request({.operation = Operation::kStage,
+                                               .total_row_count = static_cast<uint32_t>(partition.get_row_count()),
+                                               .fragment_index = fragments[index].second},
+                                              rest);
+    uint64_t hash = 0;
+    for_each_section(requests[index], [&](const Section& section) {
+      const RowSlice slice = rest.take_rows(section.ids.size());
+      hash += fill_section(section, slice, parts[slice.get_part_index()]);
+    });
+    hash_sum += hash;
+  });
+  if (options.fingerprint != nullptr) *options.fingerprint += hash_sum;
   return requests;
 }
 

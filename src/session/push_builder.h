@@ -4,8 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "session/range_index.h"
-#include "wire/sections.h"
+#include "session/row_partition.h"
 
 namespace chainps {
 
@@ -16,12 +15,23 @@ struct PushPart {
   std::span<const float> values;  // One row per id. An incomplete last row is padded with zeros.
   SectionKind kind = SectionKind::kGradients;
   std::optional<float> learning_rate;
+  std::span<const Bfloat16> bfloat16_values = {};  // If not empty, it replaces `values`.
 };
 
-/// Returns the kStage requests of one push, with duplicate ids merged. Keeps no reference to its arguments, and may
-/// run on any thread. `ranges` may be outdated. Throws kInvalidArgument for an invalid value or too many bytes.
+struct PushBuildOptions {
+  size_t request_bytes = kRowRequestBytes;
+  /// See ClientOptions::bfloat16. Without it, a part travels as bfloat16 only if that changes no value.
+  bool rounds_gradients = false;
+  ThreadPool* pool = nullptr;
+  /// Receives a hash that tells a retry from a different push. It depends only on the parts.
+  uint64_t* fingerprint = nullptr;
+};
+
+/// Returns the kStage requests of one push, range by range, with duplicate ids merged. Reads each value once, keeps no
+/// reference to its arguments, and may run on any thread. `ranges` may be outdated. Throws kInvalidArgument for an
+/// invalid value or too many bytes.
 std::vector<Buffer> build_push(const RangeIndex& ranges, std::span<const PushPart> parts,
-                               size_t target_request_bytes = kTargetRequestBytes);
+                               const PushBuildOptions& options = {});
 
 uint64_t count_elements(const std::vector<uint64_t>& shape);
 

@@ -157,7 +157,7 @@ void PushPipeline::send_push(Push& push) {
 
 void PushPipeline::send_fragment(Push& push, const Buffer& fragment) {
   auto& header = get_header<RequestHeader>(fragment);
-  header.flags = atomicity_ == Atomicity::kRange ? kApplyOnArrival : 0;
+  header.flags = (header.flags & kBfloat16Reply) | (atomicity_ == Atomicity::kRange ? kApplyOnArrival : 0);
   header.ballot = recovery_.get_ballot();
   header.sequence = push.sequence;
   header.step = push.step;

@@ -19,6 +19,7 @@ struct Reply {
   uint64_t tag = 0;
   LogIndex index{};
   std::span<const std::byte> body;  // Well formed for the operation and the status. A pull's has no padding.
+  const Buffer* frame = nullptr;    // After a success, it holds `body`. A copy of it keeps those bytes valid.
 };
 
 /// Returns a request without a body. The default arc is the whole ring.

@@ -72,7 +72,6 @@ Router::Router(Transport& transport, const ClusterMap& map, RouterOptions option
     : transport_(transport),
       handle_failure_(std::move(options.handle_failure)),
       worker_(options.worker),
-      uses_bfloat16_(options.bfloat16),
       permits_merging_(options.merge_pushes),
       groups_ranges_(options.group_ranges),
       shared_client_count_(options.shared_client_count),
@@ -119,7 +118,6 @@ void Router::stop() {
 void Router::submit_request(RequestGroup& group, Buffer frame, uint64_t tag, Duration delay, const Arc& row_arc) {
   if (is_stopped_) return;
   const RequestHeader header = get_header<RequestHeader>(frame);
-  if (uses_bfloat16_ && has_sections(header.operation)) frame = narrow_request(frame);
   routes_.for_each_range(header.arc, [&](uint32_t range_index) {
     const RangeConfig& range = routes_.get_map().ranges[range_index];
     Buffer part = range.arc == header.arc ? std::exchange(frame, {}) : restrict_request(frame, range.id, range.arc);
@@ -139,7 +137,7 @@ void Router::submit_request(RequestGroup& group, Buffer frame, uint64_t tag, Dur
 void Router::insert_request(PendingRequest request, Duration delay) {
   RangeProgress& progress = routes_.get_route(request.range_index).progress;
   if (request.operation == Operation::kPull) {
-    request.value_bytes = count_read_bytes(request.frame);
+    request.value_bytes = count_reply_bytes(request.frame);
     request.minimum_index = progress.highest_index;
   }
   if (carries_commit(request.operation)) {

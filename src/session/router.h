@@ -14,7 +14,6 @@ struct RouterOptions {
   ClientId client{};  // 0: a random id with kToolClientBit.
   WorkerId worker{};  // Of kStage, kPull and kCommit requests.
   bool coalesce = true;
-  bool bfloat16 = false;
   bool merge_pushes = false;
   bool group_ranges = true;
   /// Servers count as shared while their threads report this many clients. Only then does the router trade latency
@@ -113,7 +112,7 @@ class Router final : private ConnectionHandler {
   bool handle_reply(ConnectionId connection, const Buffer& frame);
   bool handle_refusal(ConnectionId connection, PendingRequest& request, const Buffer& frame);
   void release_commit(PendingRequest& request);
-  void complete_request(PendingRequest& request, LogIndex index, std::span<const std::byte> body);
+  void complete_request(PendingRequest& request, const Buffer& frame);
   void fail_request(PendingRequest& request, Status status, std::span<const std::byte> body = {});
   [[nodiscard]] Status describe_missing_table(TableId table) const;
   void create_missing_tables(PendingRequest& request, const std::vector<TableId>& tables);
@@ -121,7 +120,6 @@ class Router final : private ConnectionHandler {
   Transport& transport_;
   std::function<void(const Status&)> handle_failure_;
   WorkerId worker_;
-  bool uses_bfloat16_;
   bool permits_merging_;
   bool groups_ranges_;
   uint64_t shared_client_count_;

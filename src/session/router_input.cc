@@ -1,7 +1,6 @@
 #include "base/error.h"
 #include "base/test_hooks.h"
 #include "session/router.h"
-#include "wire/bfloat16_frames.h"
 #include "wire/listing_messages.h"
 #include "wire/sections.h"
 
@@ -102,18 +101,11 @@ bool Router::handle_reply(ConnectionId connection, const Buffer& frame) {
   reported_client_count_ = header.client_count;
   if (header.code != ReplyCode::kOk) return handle_refusal(connection, *request, frame);
 
-  std::span<const std::byte> body = get_body<ReplyHeader>(frame);
-  Buffer widened_reply;
-  if (uses_bfloat16_ && !body.empty() && (get_header<RequestHeader>(request->frame).flags & kBfloat16Reply) != 0) {
-    widened_reply = widen_reply(frame, count_read_bytes(request->frame) / sizeof(float));
-    if (widened_reply.empty()) return false;
-    body = get_body<ReplyHeader>(widened_reply);
-  }
-  if (!is_valid_result(*request, body)) return false;
+  if (!is_valid_result(*request, get_body<ReplyHeader>(frame))) return false;
   if (header.index < request->minimum_index) {
     schedule_retry(*request);
   } else {
-    complete_request(*request, header.index, body);
+    complete_request(*request, frame);
   }
   return true;
 }
@@ -175,7 +167,9 @@ void Router::release_commit(PendingRequest& request) {
     progress.sent_commit = progress.confirmed_commit;
 }
 
-void Router::complete_request(PendingRequest& request, LogIndex index, std::span<const std::byte> body) {
+void Router::complete_request(PendingRequest& request, const Buffer& frame) {
+  const LogIndex index = get_header<ReplyHeader>(frame).index;
+  std::span<const std::byte> body = get_body<ReplyHeader>(frame);
   RangeProgress& progress = routes_.get_route(request.range_index).progress;
   progress.highest_index = std::max(progress.highest_index, index);
   progress.confirmed_commit = std::max(progress.confirmed_commit, request.commit_sequence);
@@ -183,7 +177,7 @@ void Router::complete_request(PendingRequest& request, LogIndex index, std::span
 
   if (request.operation == Operation::kPull) body = body.first(request.value_bytes);
   const Reply reply{
-      {}, request.operation == Operation::kPull ? request.row_arc : request.arc, request.tag, index, body};
+      {}, request.operation == Operation::kPull ? request.row_arc : request.arc, request.tag, index, body, &frame};
   RequestGroup& group = *request.group;
   if (request.operation != Operation::kDigest) erase_request(request);
   group.handle_reply(reply);

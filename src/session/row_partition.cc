@@ -1,91 +1,185 @@
 #include "session/row_partition.h"
 
-#include <algorithm>
 #include <bit>
+#include <numeric>
 
 #include "base/error.h"
+#include "base/thread_pool.h"
 
 namespace chainps {
+namespace {
 
-RowPartition::RowPartition(const RangeIndex& ranges, std::span<const Part> parts) {
-  size_t id_count = 0;
-  parts_.reserve(parts.size());
-  for (const Part& part : parts) parts_.push_back({part.section, std::exchange(id_count, id_count + part.ids.size())});
-  if (id_count > kNoIndex) {
-    throw_error(StatusCode::kInvalidArgument, "the call has {} ids, and the limit is {}", id_count, kNoIndex);
-  }
+constexpr uint32_t kEmptySlot = UINT32_MAX;
+/// The work of a server on narrow rows depends on their number.
+constexpr size_t kMaxRequestRowCount = 8192;
+/// Fewer ids take less time than the wake-up of a thread.
+constexpr size_t kMinIdsPerTask = 8192;
+constexpr size_t kMaxPartitionTaskCount = 32;
 
-  std::vector<uint32_t> range_indexes(id_count);
-  next_duplicates_.resize(id_count);
-  for (size_t index = 0; index < parts.size(); ++index) {
-    const size_t offset = parts_[index].id_offset;
-    route_ids(ranges, parts[index], range_indexes.data() + offset, next_duplicates_.data() + offset);
-  }
-  sort_rows(ranges, parts, range_indexes);
+template <class Element>
+std::span<Element> allocate_array(Buffer& storage, size_t count) {
+  storage = Buffer::allocate(count * sizeof(Element));
+  return {reinterpret_cast<Element*>(storage.data()), count};
 }
 
-// Links the occurrences of each id. The first gets its range index, and the others kNoIndex.
-void RowPartition::route_ids(const RangeIndex& ranges, const Part& part, uint32_t* range_indexes,
-                             uint32_t* next_duplicates) {
-  // An open-addressing table of indexes into the ids. The ring position serves as the hash.
-  std::vector<uint32_t> slots(std::bit_ceil(4 * part.ids.size()), kNoIndex);
-  const size_t slot_mask = slots.size() - 1;
-  const TableId table = part.section.table;
-  for (size_t index = part.ids.size(); index-- > 0;) {
-    const uint64_t id = part.ids[index];
-    const RingPosition position = get_ring_position(table, id);
-    size_t slot = position & slot_mask;
-    while (slots[slot] != kNoIndex && part.ids[slots[slot]] != id) slot = (slot + 1) & slot_mask;
-
-    const uint32_t duplicate_index = std::exchange(slots[slot], index);
-    if (duplicate_index != kNoIndex) range_indexes[duplicate_index] = kNoIndex;
-    next_duplicates[index] = duplicate_index;
-    range_indexes[index] = ranges.find_range_index(position);
-  }
-}
-
-// A stable counting sort by range.
-void RowPartition::sort_rows(const RangeIndex& ranges, std::span<const Part> parts,
-                             std::span<const uint32_t> range_indexes) {
-  std::vector<uint32_t> cursors(ranges.get_range_count());
-  for (const uint32_t range_index : range_indexes) {
-    if (range_index != kNoIndex) ++cursors[range_index];
-  }
-
-  uint32_t total_row_count = 0;
-  fragments_.reserve(std::min(cursors.size(), range_indexes.size()));
-  for (size_t range_index = 0; range_index < cursors.size(); ++range_index) {
-    const uint32_t row_count = std::exchange(cursors[range_index], total_row_count);
-    if (row_count > 0) fragments_.push_back({ranges.get_arc(range_index), total_row_count, row_count});
-    total_row_count += row_count;
-  }
-
-  rows_.resize(total_row_count);
-  const uint32_t* range_index = range_indexes.data();
-  for (uint32_t part_index = 0; part_index < parts.size(); ++part_index) {
+/// Calls `visitor` with the index and the CallRow of each id from `first` to `end`, counted across all parts.
+template <class Visitor>
+void for_each_id(std::span<const RowPartition::Part> parts, size_t first, size_t end, const Visitor& visitor) {
+  size_t offset = 0;
+  for (uint32_t part_index = 0; offset < end; ++part_index) {
     const std::span<const uint64_t> ids = parts[part_index].ids;
-    for (uint32_t id_index = 0; id_index < ids.size(); ++id_index, ++range_index) {
-      if (*range_index != kNoIndex) rows_[cursors[*range_index]++] = {ids[id_index], part_index, id_index};
-    }
+    const size_t part_end = std::min(end, offset + ids.size());
+    for (size_t index = std::max(first, offset); index < part_end; ++index)
+      visitor(index, CallRow{ids[index - offset], part_index, static_cast<uint32_t>(index - offset)});
+    offset += ids.size();
   }
 }
 
-Buffer RowPartition::build_request(const RequestHeader& header, std::span<const Row> rows) const {
+/// A stable counting sort of all ids by range. Returns the start of each range in `rows`, and then the end.
+std::vector<uint32_t> sort_by_range(const RangeIndex& ranges, std::span<const RowPartition::Part> parts,
+                                    std::span<CallRow> rows, ThreadPool* pool, size_t task_count) {
+  const size_t range_count = ranges.get_range_count();
+  const size_t stride = round_up(range_count, 32) + 32;  // The cursors of two tasks share no cache line.
+  std::vector<uint32_t> cursors(task_count * stride);
+  Buffer storage;
+  const std::span range_indexes = allocate_array<uint32_t>(storage, rows.size());
+  const auto run_pass = [&](const auto& visitor) {
+    run_parallel(pool, task_count, [&](size_t task) {
+      for_each_id(parts, rows.size() * task / task_count, rows.size() * (task + 1) / task_count,
+                  std::bind_front(visitor, &cursors[task * stride]));
+    });
+  };
+
+  run_pass([&](uint32_t* counts, size_t index, const CallRow& row) {
+    const RingPosition position = get_ring_position(parts[row.part_index].section.table, row.id);
+    ++counts[range_indexes[index] = ranges.find_range_index(position)];
+  });
+  std::vector<uint32_t> starts(range_count + 1);
+  uint32_t start = 0;
+  for (size_t range_index = 0; range_index < range_count; ++range_index) {
+    for (size_t task = 0; task < task_count; ++task)
+      start += std::exchange(cursors[task * stride + range_index], start);
+    starts[range_index + 1] = start;
+  }
+  run_pass([&](uint32_t* next, size_t index, const CallRow& row) { rows[next[range_indexes[index]]++] = row; });
+  return starts;
+}
+
+/// Finds the duplicates of one range at a time, so that its hash table stays in the cache.
+class DuplicateFinder {
+ public:
+  /// Moves the first occurrence of each id to the front of `rows`, and lists the others in `duplicates`.
+  RowSlice separate_duplicates(const Arc& arc, std::span<CallRow> rows, std::span<DuplicateId> duplicates) {
+    slots_.assign(std::bit_ceil(4 * rows.size()), kEmptySlot);
+    unsorted_.clear();
+    const size_t slot_mask = slots_.size() - 1;
+    uint32_t row_count = 0;
+    for (const CallRow row : rows) {
+      size_t slot = (mix_bits(row.id) + row.part_index * size_t{0x9e3779b1}) & slot_mask;
+      while (slots_[slot] != kEmptySlot &&
+             (rows[slots_[slot]].id != row.id || rows[slots_[slot]].part_index != row.part_index))
+        slot = (slot + 1) & slot_mask;
+      if (slots_[slot] == kEmptySlot) {
+        rows[slots_[slot] = row_count++] = row;
+      } else {
+        unsorted_.push_back({slots_[slot], row.id_index});
+      }
+    }
+    if (!unsorted_.empty()) sort_duplicates(row_count, duplicates);
+    return {arc, rows.first(row_count), duplicates.first(unsorted_.size())};
+  }
+
+ private:
+  /// A stable counting sort by row.
+  void sort_duplicates(size_t row_count, std::span<DuplicateId> output) {
+    slots_.assign(row_count, 0);
+    for (const DuplicateId& duplicate : unsorted_) ++slots_[duplicate.row_index];
+    std::exclusive_scan(slots_.begin(), slots_.end(), slots_.begin(), 0U);
+    for (const DuplicateId& duplicate : unsorted_) output[slots_[duplicate.row_index]++] = duplicate;
+  }
+
+  std::vector<uint32_t> slots_;  // An open-addressing table of indexes into the rows.
+  std::vector<DuplicateId> unsorted_;
+};
+
+}  // namespace
+
+RowSlice RowSlice::take_rows(size_t row_count) {
+  const auto end_row_index = static_cast<uint32_t>(first_row_index + row_count);
+  const size_t duplicate_count =
+      std::ranges::lower_bound(duplicates, end_row_index, {}, &DuplicateId::row_index) - duplicates.begin();
+  const RowSlice prefix{arc, rows.first(row_count), duplicates.first(duplicate_count), first_row_index};
+  *this = {arc, rows.subspan(row_count), duplicates.subspan(duplicate_count), end_row_index};
+  return prefix;
+}
+
+RowSlice RowSlice::take_part() {
+  if (rows.back().part_index == get_part_index()) return take_rows(rows.size());
+  return take_rows(std::ranges::upper_bound(rows, get_part_index(), {}, &CallRow::part_index) - rows.begin());
+}
+
+RowPartition::RowPartition(const RangeIndex& ranges, std::span<const Part> parts, ThreadPool* pool)
+    : parts_(parts.begin(), parts.end()) {
+  size_t id_count = 0;
+  for (Part& part : parts_) id_count += std::exchange(part.ids, {}).size();
+  if (id_count > kEmptySlot) {
+    throw_error(StatusCode::kInvalidArgument, "the call has {} ids, and the limit is {}", id_count, kEmptySlot);
+  }
+  const std::span rows = allocate_array<CallRow>(rows_, id_count);
+  const std::span duplicates = allocate_array<DuplicateId>(duplicates_, id_count);
+  const size_t task_count =
+      pool != nullptr ? std::clamp<size_t>(id_count / kMinIdsPerTask, 1, kMaxPartitionTaskCount) : 1;
+  const std::vector<uint32_t> starts = sort_by_range(ranges, parts, rows, pool, task_count);
+
+  ranges_.reserve(std::min(ranges.get_range_count(), id_count));
+  for (size_t index = 0; index < ranges.get_range_count(); ++index) {
+    const size_t count = starts[index + 1] - starts[index];
+    if (count > 0) ranges_.push_back({ranges.get_arc(index), rows.subspan(starts[index], count)});
+  }
+  run_parallel(pool, task_count, [&](size_t task) {
+    DuplicateFinder finder;
+    for (size_t index = task; index < ranges_.size(); index += task_count) {
+      RowSlice& range = ranges_[index];
+      const size_t start = range.rows.data() - rows.data();
+      range = finder.separate_duplicates(range.arc, rows.subspan(start, range.rows.size()), duplicates.subspan(start));
+    }
+  });
+  for (const RowSlice& range : ranges_) row_count_ += range.rows.size();
+}
+
+RowSlice RowPartition::take_request(RowSlice& slice, size_t request_bytes) const {
+  size_t row_count = 0;
+  size_t used_bytes = sizeof(RequestHeader);
+  for (RowSlice rest = slice; !rest.rows.empty();) {
+    const size_t row_bytes = parts_[rest.get_part_index()].row_bytes;
+    const size_t part_row_count = rest.take_part().rows.size();
+    used_bytes += sizeof(SectionHeader) + kFrameAlignment;
+    if (used_bytes + part_row_count * row_bytes > request_bytes) {
+      if (used_bytes < request_bytes) row_count += (request_bytes - used_bytes) / row_bytes;
+      break;
+    }
+    used_bytes += part_row_count * row_bytes;
+    row_count += part_row_count;
+  }
+  return slice.take_rows(std::clamp<size_t>(row_count, 1, kMaxRequestRowCount));
+}
+
+Buffer RowPartition::build_request(RequestHeader header, const RowSlice& slice) const {
   const auto for_each_part = [&](const auto& visitor) {
-    for (auto first = rows.begin(); first != rows.end();) {
-      const auto last =
-          std::find_if(first, rows.end(), [&](const Row& row) { return row.part_index != first->part_index; });
-      SectionHeader section = get_section(*first);
-      section.row_count = last - first;
-      visitor(section, std::exchange(first, last));
+    for (RowSlice rest = slice; !rest.rows.empty();) {
+      SectionHeader section = parts_[rest.get_part_index()].section;
+      const std::span<const CallRow> rows = rest.take_part().rows;
+      section.row_count = rows.size();
+      visitor(section, rows.data());
     }
   };
 
   size_t body_bytes = 0;
-  for_each_part([&](const SectionHeader& section, auto /*row*/) { body_bytes += section.get_section_bytes(); });
+  for_each_part([&](const SectionHeader& section, const CallRow*) { body_bytes += section.get_section_bytes(); });
+  header.arc = slice.arc;
   Buffer request = allocate_frame(header, body_bytes);
   std::byte* position = get_body<RequestHeader>(request).data();
-  for_each_part([&](const SectionHeader& section, auto row) {
+  for_each_part([&](const SectionHeader& section, const CallRow* row) {
     for (uint64_t& id : append_section(position, section).ids) id = row++->id;
   });
   return request;

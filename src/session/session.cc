@@ -191,7 +191,6 @@ void Session::open_pipeline(CallId call, const OpenSessionResponse& response) {
                                      RouterOptions{.client = ClientId{response.owner},
                                                    .worker = worker_,
                                                    .coalesce = options_.coalesce,
-                                                   .bfloat16 = options_.bfloat16,
                                                    .merge_pushes = options_.merge_pushes,
                                                    .group_ranges = options_.group_ranges,
                                                    .shared_client_count = options_.shared_client_count,

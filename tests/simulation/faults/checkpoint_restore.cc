@@ -185,7 +185,7 @@ void CheckpointRestore::overwrite_rows(Worker& worker, Completion completion) {
   const PushPart part{row.table, {&row.id, 1}, values, SectionKind::kAssign};
   Session& session = worker.get_session();
   session.add_table(*row.table);
-  session.push(build_push(*session.get_range_index(), {&part, 1}, kTargetRequestBytes), session.get_commit().step + 1,
+  session.push(build_push(*session.get_range_index(), {&part, 1}), session.get_commit().step + 1,
                std::move(completion));
 }
 

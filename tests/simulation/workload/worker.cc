@@ -33,13 +33,14 @@ void record_read(TrackedRow& row, const Call& pull, std::span<const float> value
 
 }  // namespace
 
-Worker::Worker(VirtualNetwork& network, History& history, const SessionOptions& options)
+Worker::Worker(VirtualNetwork& network, History& history, const SessionOptions& options, bool uses_bfloat16)
     : VirtualProcess(network,
                      network.get_host(fmt::format("w{}", history.replaced_worker_count + history.workers.size()))),
       scheduler_(network.get_scheduler()),
       history_(history),
       record_(history.workers.emplace_back(WorkerRecord{get_host().address, options.worker_name, options.atomicity})),
       manager_addresses_(options.manager_addresses),
+      uses_bfloat16_(uses_bfloat16),
       session_(get_loop(), options, make_completion(start_call(CallKind::kOpen))) {}
 
 const Call& Worker::request_tables(TableAction action, const TableSpec& spec, const TableHandler& handle_table) {
@@ -96,7 +97,7 @@ std::vector<Buffer> Worker::prepare_push(Call& call, const ScratchRows& scratch_
   }
   // One row per fragment exercises the path of large pushes.
   const bool is_divided = record_.atomicity == Atomicity::kPush && call.step % 2 == 0;
-  return build_push(*session_.get_range_index(), parts, is_divided ? 1 : kTargetRequestBytes);
+  return build_push(*session_.get_range_index(), parts, {is_divided ? 1 : kRowRequestBytes, uses_bfloat16_});
 }
 
 std::pair<PullPlan, Completion> Worker::prepare_pull(Call& call) {
@@ -112,7 +113,7 @@ std::pair<PullPlan, Completion> Worker::prepare_pull(Call& call) {
       record_read(row, call, std::span(*values).subspan(index * kTrackedDim, kTrackedDim));
     }
   };
-  return {plan_pull(*session_.get_range_index(), parts), record_reads};
+  return {plan_pull(*session_.get_range_index(), parts, {uses_bfloat16_}), record_reads};
 }
 
 const Call& Worker::flush() {

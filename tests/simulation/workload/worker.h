@@ -23,7 +23,7 @@ class Worker : public VirtualProcess {
   using TableHandler = std::function<void(const TableRecord&)>;
 
   /// Starts to open the session. Make other calls only after is_open() has become true.
-  Worker(VirtualNetwork& network, History& history, const SessionOptions& options);
+  Worker(VirtualNetwork& network, History& history, const SessionOptions& options, bool uses_bfloat16);
 
   [[nodiscard]] const WorkerRecord& get_record() const { return record_; }
   /// For calls that the history does not record.
@@ -56,6 +56,7 @@ class Worker : public VirtualProcess {
   History& history_;
   WorkerRecord& record_;
   std::vector<std::string> manager_addresses_;
+  bool uses_bfloat16_;
   bool is_open_ = false;
   size_t pending_call_count_ = 0;
   uint64_t last_step_ = 0;

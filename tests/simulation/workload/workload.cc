@@ -26,7 +26,8 @@ std::vector<Worker*> Workload::list_live_workers() {
 Worker& Workload::start_worker(const std::string& name) {
   return workers_.emplace_back(network_, history_,
                                SessionOptions{manager_addresses_, name, options_.coalesce, options_.atomicity,
-                                              options_.bfloat16, options_.merge_pushes, options_.group_ranges});
+                                              options_.bfloat16, options_.merge_pushes, options_.group_ranges},
+                               options_.bfloat16);
 }
 
 void Workload::start_training(Worker& worker) {

@@ -17,8 +17,9 @@ double compute_imbalance(const std::function<uint64_t(uint64_t index)>& get_id) 
   for (uint64_t index = 0; index < ids.size(); ++index) ids[index] = get_id(index);
   const RowPartition::Part part{{.table = TableId{1}}, ids};
   const RowPartition partition(RangeIndex(create_initial_map(make_servers(8), kEvenRangeCount, 3)), {&part, 1});
-  const auto busiest = std::ranges::max(partition.get_fragments(), {}, &RowPartition::Fragment::row_count);
-  return static_cast<double>(busiest.row_count) * kEvenRangeCount / partition.get_rows().size();
+  const auto busiest =
+      std::ranges::max(partition.get_ranges(), {}, [](const RowSlice& range) { return range.rows.size(); });
+  return static_cast<double>(busiest.rows.size()) * kEvenRangeCount / partition.get_row_count();
 }
 
 // The blocks of a dense tensor have sequential ids.

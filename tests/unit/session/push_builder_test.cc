@@ -1,5 +1,6 @@
 #include <cmath>
 #include <numeric>
+#include <set>
 
 #include "unit/session/session_fixture.h"
 
@@ -106,6 +107,56 @@ TEST_F(PushBuilderTest, LimitsTheRowsThatAFragmentOfOptimizerStateCreates) {
   for (const Buffer& request : build_push(ranges_, {&part, 1})) {
     EXPECT_LE(count_rows(request) * wide.spec.dim * sizeof(float), kTargetRequestBytes);
   }
+}
+
+TEST_F(PushBuilderTest, SendsBfloat16OnlyIfThatIsExactOrPermitted) {
+  const std::vector<Bfloat16> values(4, encode_bfloat16(1));
+  const auto build_kind = [&](const std::vector<uint64_t>& ids, bool rounds_gradients) {
+    const PushPart part{.table = &table_, .ids = ids, .bfloat16_values = values};
+    const Buffer request = build_push(ranges_, {&part, 1}, {.rounds_gradients = rounds_gradients}).front();
+    return view_section(get_body<RequestHeader>(request).data()).header.kind;
+  };
+  EXPECT_EQ(build_kind({4, 6}, false), SectionKind::kBfloat16Gradients);
+  EXPECT_EQ(build_kind({4, 4}, false), SectionKind::kGradients);
+  EXPECT_EQ(build_kind({4, 4}, true), SectionKind::kBfloat16Gradients);
+}
+
+TEST_F(PushBuilderTest, ThreadsBuildTheSameRequests) {
+  std::vector<uint64_t> ids(100'000);
+  std::vector<float> values(2 * ids.size());
+  for (size_t index = 0; index < ids.size(); ++index) ids[index] = mix_bits(index) % 70'000;
+  std::iota(values.begin(), values.end(), 0.1F);
+  const TableRecord other{TableId{2}, {.name = "user", .dim = 1}};
+  const PushPart parts[] = {{&table_, ids, values}, {&other, ids, {values.data(), ids.size()}}};
+  ThreadPool pool(3);
+  const std::vector<Buffer> expected = build_push(ranges_, parts, {.request_bytes = 10'000});
+  const std::vector<Buffer> actual = build_push(ranges_, parts, {.request_bytes = 10'000, .pool = &pool});
+  EXPECT_TRUE(std::ranges::equal(actual, expected, std::ranges::equal, &Buffer::get_bytes, &Buffer::get_bytes));
+  for (const Buffer& request : actual) EXPECT_LE(request.size(), 10'000);
+}
+
+TEST_F(PushBuilderTest, TheFingerprintDependsOnEveryArgumentButNotOnTheRanges) {
+  const TableRecord table{TableId{2}, {.name = "odd", .dim = 515}};
+  std::vector<uint64_t> ids = {3, 9, 3, 4};
+  std::vector<float> values(ids.size() * table.spec.dim);
+  const auto compute_fingerprint = [&](const RangeIndex& ranges, float learning_rate = 1) {
+    const PushPart part{&table, ids, values, SectionKind::kGradients, learning_rate};
+    uint64_t fingerprint = 0;
+    build_push(ranges, {&part, 1}, {.fingerprint = &fingerprint});
+    return fingerprint;
+  };
+  std::set fingerprints{compute_fingerprint(ranges_)};
+  EXPECT_TRUE(fingerprints.contains(compute_fingerprint(RangeIndex(make_test_map(1)))));
+  EXPECT_TRUE(fingerprints.insert(compute_fingerprint(ranges_, 2)).second);
+  for (float& value : values) {
+    for (const float changed_value : {1.0F, -1.0F}) {
+      value = changed_value;
+      ASSERT_TRUE(fingerprints.insert(compute_fingerprint(ranges_)).second);
+    }
+    value = 0;
+  }
+  while (std::ranges::next_permutation(ids).found)
+    EXPECT_TRUE(fingerprints.insert(compute_fingerprint(ranges_)).second);
 }
 
 }  // namespace

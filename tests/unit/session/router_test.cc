@@ -211,7 +211,7 @@ TEST_F(RouterTest, BoundsTheBytesThatALargePullRequests) {
   std::vector<uint64_t> ids(10'000);
   std::iota(ids.begin(), ids.end(), 0);
   pull_rows(ids);
-  for (const Request& request : take_requests(kPull, 16)) EXPECT_LE(count_rows(request.frame), 256U);
+  for (const Request& request : take_requests(kPull, 66)) EXPECT_LE(count_rows(request.frame), 63U);
 }
 
 TEST_F(RouterTest, ReportsALostRangeAndStillReadsTheOthers) {

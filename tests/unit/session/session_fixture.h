@@ -134,7 +134,7 @@ class SessionTest : public ScriptedTest {
   void push_rows(const std::vector<uint64_t>& ids, uint64_t step, size_t fragment_bytes = kTargetRequestBytes) {
     const std::vector<float> values(ids.size(), 1);
     const PushPart part{&table_, ids, values};
-    session_->push(build_push(*session_->get_range_index(), {&part, 1}, fragment_bytes), step, record_outcome());
+    session_->push(build_push(*session_->get_range_index(), {&part, 1}, {fragment_bytes}), step, record_outcome());
   }
 
   CallId pull_rows(const std::vector<uint64_t>& ids) {
