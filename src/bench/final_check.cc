@@ -5,6 +5,7 @@
 #include <set>
 
 #include "bench/bench_table.h"
+#include "bench/churn_check.h"
 #include "bench/cluster_monitor.h"
 #include "bench/update_checker.h"
 #include "bench/waiting.h"
@@ -74,8 +75,9 @@ size_t observe_rows(Client& client, const BenchTable& table, uint32_t first_row,
   return rows.size();
 }
 
-void check_table(const std::filesystem::path& cluster_file, const BenchTable& table, Shard shard,
-                 Expectation& expectation, CheckResult& result) {
+void check_table(const std::filesystem::path& cluster_file, const BenchTable& table, const History& history,
+                 const CheckOptions& options, Expectation& expectation, CheckResult& result) {
+  const Shard shard = options.shard;
   UpdateChecker checker(table.plan, expectation.last_steps);
   for (const UncertainPush& uncertain : expectation.uncertain_pushes) checker.watch_rows(uncertain.push);
   std::atomic<uint64_t> row_count = 0;
@@ -85,10 +87,18 @@ void check_table(const std::filesystem::path& cluster_file, const BenchTable& ta
   for (UncertainPush& uncertain : expectation.uncertain_pushes) {
     if (checker.reconcile_partial_push(uncertain.push, uncertain.is_committed)) uncertain.is_partial = true;
   }
-  const RowViolations violations = checker.count_violations();
-  result.lost_count += violations.lost_count;
-  result.duplicated_count += violations.duplicated_count;
-  result.row_count += row_count;
+  if (const TableWorkload& layout = table.plan.get_table(); layout.ttl_s > 0) {
+    // Rows go on expiring in a restored cluster.
+    checker.reconcile_expiry(options.is_restored ? std::vector<bool>(layout.row_count)
+                                                 : find_retained_rows(table.plan, history));
+  }
+  const NewIdResult new_ids =
+      check_new_ids(cluster_file, table, expectation.last_steps, history.spec.plan.step_interval_s, shard);
+  for (const RowViolations& violations : {checker.count_violations(), new_ids.violations}) {
+    result.lost_count += violations.lost_count;
+    result.duplicated_count += violations.duplicated_count;
+  }
+  result.row_count += row_count + new_ids.row_count;
 }
 
 /// Counts the servers of the bench's own cluster that no fault has taken out for good.
@@ -113,7 +123,7 @@ CheckResult check_cluster(const std::filesystem::path& cluster_file, const Histo
   CheckResult result;
   Expectation expectation = resolve_steps(cluster_file, history, options.is_restored, result);
   client.sync();
-  for (const BenchTable& table : tables) check_table(cluster_file, table, options.shard, expectation, result);
+  for (const BenchTable& table : tables) check_table(cluster_file, table, history, options, expectation, result);
   result.partial_count = std::ranges::count(expectation.uncertain_pushes, true, &UncertainPush::is_partial);
 
   const ClusterFile cluster = ClusterFile::read(cluster_file);

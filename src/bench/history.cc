@@ -12,7 +12,7 @@
 namespace chainps::bench {
 namespace {
 
-constexpr uint64_t kFormatVersion = 3;
+constexpr uint64_t kFormatVersion = 4;
 
 /// The encoded History follows.
 struct FileHeader {

@@ -50,6 +50,8 @@ struct WorkerCounters {
   Counter stale_read_count;
   Counter backward_read_count;
   Counter unanswered_count;
+  Counter early_expiry_count;
+  Counter returned_row_count;
 };
 
 struct WorkerHistory {
@@ -106,6 +108,7 @@ struct History {
   RunSpec spec;
   Shard shard;
   double start_unix_s = 0;
+  double expiry_end_s = 0;    // By then, the tables have lost their ttl_s.
   uint32_t server_count = 0;  // Serving at the start.
   std::vector<WorkerHistory> workers;
   std::vector<FaultRecord> faults;

@@ -31,7 +31,8 @@ ReadViolations ReadChecker::check_pull(std::span<const RowUpdate> updates, std::
     violations.backward_count += is_known & is_backward;
     violations.stale_count += is_known & !is_backward & (value - observation.value < observation.min_increase);
     if (std::ranges::binary_search(provisional_rows, update.row)) continue;
-    observation = {update.row, value, plan_.get_min_increase(update)};
+    // The row may expire before the push that follows this pull.
+    observation = {update.row, plan_.get_table().ttl_s > 0 ? 0 : value, plan_.get_min_increase(update)};
   }
   return violations;
 }

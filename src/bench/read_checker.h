@@ -24,6 +24,8 @@ class ReadChecker {
   /// For a push_pull call, `fused_updates` is its push.
   ReadViolations check_pull(std::span<const RowUpdate> updates, std::span<const float> values,
                             std::span<const RowUpdate> fused_updates = {});
+  /// In a table with ttl_s, call it before a remembered row can have expired.
+  void forget_rows() { observations_.assign(observations_.size(), {}); }
 
  private:
   struct Observation {

@@ -119,6 +119,8 @@ Report count_violations(const History& history, const CheckResult& check) {
           {"partial", check.partial_count},
           {"stale_reads", sum_counter(history, &Counters::stale_read_count)},
           {"backward_reads", sum_counter(history, &Counters::backward_read_count)},
+          {"expired_early", sum_counter(history, &Counters::early_expiry_count)},
+          {"returned_rows", sum_counter(history, &Counters::returned_row_count)},
           {"diverged_replicas", check.diverged_range_count},
           {"unanswered", sum_counter(history, &Counters::unanswered_count)},
           {"late_calls", count_late_calls(history)},

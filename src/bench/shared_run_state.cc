@@ -75,7 +75,8 @@ WorkerHistory SharedRunState::get_history(uint32_t worker) const {
   return {.worker = worker,
           .counters = {counters.submitted_step, counters.acknowledged_step, counters.completed_step_count,
                        counters.update_message_count, counters.retry_count, counters.lost_step_count,
-                       counters.stale_read_count, counters.backward_read_count, counters.unanswered_count},
+                       counters.stale_read_count, counters.backward_read_count, counters.unanswered_count,
+                       counters.early_expiry_count, counters.returned_row_count},
           .pushes = {pushes.begin(), pushes.end()},
           .pulls = {pulls.begin(), pulls.end()}};
 }

@@ -35,7 +35,7 @@ TablePlan::TablePlan(TableWorkload table, const PlanSettings& settings)
     : settings_(settings),
       table_(std::move(table)),
       seed_(mix_bits(settings.seed) ^ hash_string(table_.name)),
-      sampler_(table_.row_count, table_.zipf_exponent, table_.rows_per_step),
+      sampler_(table_.row_count, table_.zipf_exponent, std::max(table_.rows_per_step, 1U)),
       unit_fingerprints_(table_.dim, 1) {
   if (table_.optimizer == OptimizerKind::kRowWiseAdagrad) {
     gradient_scale_ = -std::sqrt(static_cast<float>(table_.dim));  // Cancels the division in mean(g * g).
@@ -84,6 +84,7 @@ uint32_t TablePlan::get_counter_increase(uint32_t weight) const {
 }
 
 void TablePlan::generate_updates(uint32_t worker, uint64_t step, std::vector<RowUpdate>& updates) const {
+  if (table_.rows_per_step == 0) return updates.clear();
   const uint64_t worker_seed = mix_bits(seed_ + worker);
   thread_local std::vector<uint32_t> ranks;
   ranks.resize(table_.rows_per_step);

@@ -60,6 +60,13 @@ class TablePlan {
     if (table_.key_layout == KeyLayout::kHashed) return mix_bits(row + seed_);
     return table_.key_layout == KeyLayout::kStrided ? uint64_t{row} << 20 : row;
   }
+  /// Returns one of the new_ids_per_step ids that only this push uses. Each receives get_new_id_update().
+  [[nodiscard]] uint64_t get_new_id(uint32_t worker, uint64_t step, uint32_t index) const {
+    constexpr uint64_t kFirstNewId = uint64_t{1} << 62;
+    const uint64_t id = kFirstNewId + (step * settings_.worker_count + worker) * table_.new_ids_per_step + index;
+    return table_.key_layout == KeyLayout::kHashed ? mix_bits(id + seed_) : id;
+  }
+  [[nodiscard]] static RowUpdate get_new_id_update() { return get_prefill_update(0); }
   [[nodiscard]] float get_gradient(const RowUpdate& update) const {
     const float scale = update.row + 1 == table_.row_count ? last_row_gradient_scale_ : gradient_scale_;
     return scale * static_cast<float>(update.weight);

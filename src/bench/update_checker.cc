@@ -104,6 +104,14 @@ bool UpdateChecker::reconcile_partial_push(WorkerStep push, bool is_expected) {
   return deficits_.size() < mismatch_count;
 }
 
+void UpdateChecker::reconcile_expiry(const std::vector<bool>& is_retained) {
+  std::erase_if(deficits_, [&](const auto& entry) {
+    const auto [row, deficit] = entry;
+    if (!is_retained[row]) return static_cast<int32_t>(deficit) > 0;
+    return plan_.get_table().prefill && deficit == plan_.get_update_fingerprint(TablePlan::get_prefill_update(row));
+  });
+}
+
 RowViolations UpdateChecker::count_violations() const {
   RowViolations violations;
   for (const auto& [row, deficit] : deficits_) {

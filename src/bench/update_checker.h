@@ -39,6 +39,8 @@ class UpdateChecker {
 
   /// Removes the mismatches that equal the updates of `push`, and returns whether there were any.
   bool reconcile_partial_push(WorkerStep push, bool is_expected);
+  /// Excuses what expiry explains: any row may lack its prefill, and one that is not `is_retained` any updates.
+  void reconcile_expiry(const std::vector<bool>& is_retained);
   [[nodiscard]] RowViolations count_violations() const;
 
  private:

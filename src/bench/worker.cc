@@ -22,13 +22,15 @@ Worker::Worker(uint32_t index, Client client, std::span<const BenchTable> tables
       client_(std::move(client)) {
   rows_.reserve(tables.size());
   for (const BenchTable& table : tables) {
-    const size_t row_count = table.plan.get_table().rows_per_step;
+    const size_t pushed_count = table.plan.get_table().get_pushed_row_count();
+    const size_t row_count = pushed_count + ExpiryChecker::count_probes(table.plan.get_table());
     TableRows& rows = rows_.emplace_back(TableRows{.table = table,
                                                    .gradients = gradients[rows_.size()],
                                                    .checker = ReadChecker(table.plan),
+                                                   .expiry_checker = ExpiryChecker(table.plan, index),
                                                    .ids = std::vector<uint64_t>(row_count),
                                                    .values = std::vector<float>(table.get_value_count(row_count)),
-                                                   .pushed_ids = std::vector<uint64_t>(row_count)});
+                                                   .pushed_ids = std::vector<uint64_t>(pushed_count)});
     pulls_.push_back({table.table, table.get_call_ids(rows.ids), rows.values});
     pushes_.push_back({table.table, table.get_call_ids(rows.pushed_ids), rows.gradients});
   }
@@ -73,13 +75,31 @@ void Worker::generate_rows(uint64_t step) {
     plan.generate_updates(index_, step, rows.updates);
     std::ranges::transform(rows.updates, rows.ids.begin(),
                            [&](const RowUpdate& update) { return plan.get_id(update.row); });
+    for (uint32_t new_index = 0; new_index < plan.get_table().new_ids_per_step; ++new_index) {
+      rows.ids[rows.updates.size()] = plan.get_new_id(index_, step, new_index);
+      rows.updates.push_back(TablePlan::get_new_id_update());
+    }
+    rows.expiry_checker.select_probes(std::span(rows.ids).subspan(rows.updates.size()), get_current_time());
   }
 }
 
 void Worker::check_rows() {
+  const TimePoint now = get_current_time();
   for (TableRows& rows : rows_) {
+    const TableWorkload& table = rows.table.plan.get_table();
+    if (table.ttl_s > 0 && now >= rows.checker_start_time + to_duration(table.ttl_s)) {
+      rows.checker.forget_rows();
+      rows.checker_start_time = now;
+    }
+    if (ExpiryChecker::count_probes(table) > 0) {
+      const ExpiryViolations expiry =
+          rows.expiry_checker.check_probes(std::span(rows.values).subspan(rows.updates.size() * table.dim), now);
+      state_.counters.early_expiry_count += expiry.early_count;
+      state_.counters.returned_row_count += expiry.returned_count;
+    }
     const auto fused_updates = workload_.push_pull ? std::span(rows.pushed_updates) : std::span<RowUpdate>();
-    const ReadViolations violations = rows.checker.check_pull(rows.updates, rows.values, fused_updates);
+    const ReadViolations violations =
+        rows.checker.check_pull(std::span(rows.updates).first(table.rows_per_step), rows.values, fused_updates);
     // Rounding can hide an increase, but cannot cause a decrease.
     if (!workload_.bfloat16) state_.counters.stale_read_count += violations.stale_count;
     state_.counters.backward_read_count += violations.backward_count;
@@ -121,7 +141,7 @@ void Worker::start_call() {
   call_start_time_ = get_current_time();
   const std::span pushed_rows = std::span(rows_).first(call_kind_ == CallKind::kPush ? rows_.size() : 0);
   for (TableRows& rows : pushed_rows) {
-    std::ranges::copy(rows.ids, rows.pushed_ids.begin());
+    std::copy_n(rows.ids.begin(), rows.pushed_ids.size(), rows.pushed_ids.begin());
     rows.pushed_updates = rows.updates;
     rows.table.write_gradients(rows.pushed_updates, rows.gradients);
   }
@@ -170,6 +190,7 @@ void Worker::finish_call(const Status& status) {
 void Worker::count_push() {
   const ClientCounters totals = client_.get_counters();
   auto& counters = state_.counters;
+  for (TableRows& rows : rows_) rows.expiry_checker.record_push(step_, call_start_time_);
   counters.acknowledged_step = step_++;
   ++counters.completed_step_count;
   counters.update_message_count += totals.update_message_count - recorded_totals_.update_message_count;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "bench/bench_table.h"
+#include "bench/expiry_checker.h"
 #include "bench/read_checker.h"
 #include "bench/shared_run_state.h"
 #include "wire/transport.h"
@@ -36,9 +37,11 @@ class Worker {
     const BenchTable& table;
     std::span<float> gradients;
     ReadChecker checker;
-    std::vector<uint64_t> ids;
+    TimePoint checker_start_time;  // Since which `checker` remembers rows.
+    ExpiryChecker expiry_checker;
+    std::vector<uint64_t> ids;  // Those of `updates`, then the probes of `expiry_checker`.
     std::vector<float> values;
-    std::vector<RowUpdate> updates;
+    std::vector<RowUpdate> updates;  // The new ids come last.
     // The step that is being pushed. A fused call needs the rows of two steps at once.
     std::vector<uint64_t> pushed_ids;
     std::vector<RowUpdate> pushed_updates;

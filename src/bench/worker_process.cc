@@ -73,7 +73,7 @@ void run_worker_process(const WorkerProcessOptions& options) {
   std::vector<std::vector<float>> gradients;
   gradients.reserve(tables.size());
   for (const BenchTable& table : tables)
-    gradients.emplace_back(table.get_value_count(table.plan.get_table().rows_per_step));
+    gradients.emplace_back(table.get_value_count(table.plan.get_table().get_pushed_row_count()));
   std::deque<Worker> workers;
   for (size_t index = 0; index < clients.size(); ++index)
     workers.emplace_back(options.workers[index], *std::move(clients[index]), tables, gradients, run);

@@ -57,6 +57,9 @@ TableWorkload read_table(TomlReader& reader, const Workload& workload) {
   table.key_layout = reader.read_enum<KeyLayout>("key_layout", kKeyLayoutNames, table.key_layout);
   table.hot_set_drift_s = reader.read_float("hot_set_drift_s", 0, kMaxSeconds, 0);
   table.prefill = reader.read_boolean("prefill", table.prefill);
+  table.ttl_s = reader.read_float("ttl_s", kMinTtlSeconds, kMaxSeconds, 0);
+  table.new_ids_per_step = std::ceil(reader.read_float("new_id_fraction", 0, 1, 0) * table.rows_per_step);
+  table.rows_per_step -= table.new_ids_per_step;
   reader.reject_unknown_keys();
   return table;
 }

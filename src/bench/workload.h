@@ -27,7 +27,10 @@ struct TableWorkload {
   KeyLayout key_layout = KeyLayout::kSequential;
   double hot_set_drift_s = 0;
   bool prefill = true;
+  double ttl_s = 0;               // 0: rows never expire.
+  uint32_t new_ids_per_step = 0;  // In addition to `rows_per_step`. Each is pushed only once.
 
+  [[nodiscard]] size_t get_pushed_row_count() const { return size_t{rows_per_step} + new_ids_per_step; }
   [[nodiscard]] bool is_tensor() const { return tensor_size > 0; }
 };
 
