@@ -111,6 +111,12 @@ struct TableSpec {
   bool operator==(const TableSpec&) const = default;
 };
 
+/// What Client::alter_table() replaces. An empty field keeps its current value.
+struct TableAlteration {
+  std::optional<Optimizer> optimizer;  // With the table's kind and initial_accumulator.
+  std::optional<RowPolicy> row_policy;
+};
+
 /// Returns the number of float32 values of optimizer state per row. Their layout is:
 ///   sgd              none
 ///   adagrad          dim accumulators

@@ -180,6 +180,7 @@ void CheckpointCoordinator::build_manifest(const TableResponse& catalog) {
     if (!status.is_ok()) return finish_attempt(status);
   }
   manifest_.tables = list_saved_tables(catalog.tables, tasks_->get_peers());
+  for (TableRecord& table : manifest_.tables) table.shorten_history();  // A restore stores them in one etcd record.
   manifest_.ranges.resize(initial_map_.ranges.size());
   std::set<WorkerId> active_workers;
   for (const Peer& peer : tasks_->get_peers()) {

@@ -21,7 +21,7 @@ Status validate_manifest(const Manifest& manifest) {
     return {StatusCode::kDataLoss, "a range has no file"};
   }
   for (const TableRecord& table : manifest.tables) {
-    if (Status status = validate_table_spec(table.spec); !status.is_ok()) return status;
+    if (Status status = validate_table_record(table); !status.is_ok()) return status;
   }
   return {};
 }

@@ -20,7 +20,9 @@ void DropCompleter::handle_tick() {
   tick_timer_.fire_within(kDropCheckInterval);
   for (; seen_change_count_ < registry_.get_changes().size(); ++seen_change_count_) {
     const CatalogChange& change = registry_.get_changes()[seen_change_count_];
-    if (change.is_drop) unsent_tables_.push_back(change.table.id);
+    if (change.is_creation() || (!change.is_drop && registry_.find_altered_table(change.table.id) == nullptr)) continue;
+    if (!change.is_drop) std::erase(unsent_tables_, change.table.id);  // One request has all its versions.
+    unsent_tables_.push_back(change.table.id);
   }
   if (router_) router_->update_map(map_);
   if (batch_ || map_.ranges.empty()) return;
@@ -29,12 +31,18 @@ void DropCompleter::handle_tick() {
   start_batch();
 }
 
+Buffer DropCompleter::build_request(TableId table) const {
+  if (registry_.has_change({{table}, /*is_drop=*/true}))
+    return encode_frame(RequestHeader{.operation = Operation::kDropTable}, table);
+  return encode_frame(RequestHeader{.operation = Operation::kCreateTable}, *registry_.find_altered_table(table));
+}
+
 void DropCompleter::start_batch() {
   std::vector<TableId> tables;
   std::vector<Buffer> requests;
   for (; !unsent_tables_.empty() && tables.size() < kMaxDropsPerBatch; unsent_tables_.pop_back()) {
     tables.push_back(unsent_tables_.back());
-    requests.push_back(encode_frame(RequestHeader{.operation = Operation::kDropTable}, tables.back()));
+    requests.push_back(build_request(tables.back()));
   }
   const auto finish_batch = [this, tables](const Status& status) {
     if (status.is_ok()) {

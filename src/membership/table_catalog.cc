@@ -22,6 +22,13 @@ Status compare_specs(const TableSpec& existing, const TableSpec& requested) {
     if (spec.initializer.kind == InitializerKind::kConstant) return "constant";
     return spec.initializer.kind == InitializerKind::kUniform ? "uniform" : "normal";
   };
+  const auto get_mode_name = [](const Optimizer& optimizer) -> std::string_view {
+    return optimizer.weight_decay_mode == WeightDecayMode::kL2 ? "l2" : "decoupled";
+  };
+  const auto get_action_name = [](const TableSpec& spec) -> std::string_view {
+    return spec.row_policy.on_memory_limit == MemoryLimitAction::kFail ? "fail" : "skip";
+  };
+  const auto format_limit = [](const auto& limit) { return limit ? fmt::to_string(*limit) : "none"; };
   const Optimizer& left = existing.optimizer;
   const Optimizer& right = requested.optimizer;
   compare_field("tensor_shape", existing.tensor_shape, requested.tensor_shape);
@@ -35,15 +42,40 @@ Status compare_specs(const TableSpec& existing, const TableSpec& requested) {
   compare_field("l1", left.l1, right.l1);
   compare_field("l2", left.l2, right.l2);
   compare_field("beta", left.beta, right.beta);
+  compare_field("weight_decay", left.weight_decay, right.weight_decay);
+  compare_field("weight_decay_mode", get_mode_name(left), get_mode_name(right));
+  const auto compare_policy_field = [&](std::string_view field, auto member) {
+    compare_field(field, format_limit(existing.row_policy.*member), format_limit(requested.row_policy.*member));
+  };
+  compare_policy_field("ttl_s", &RowPolicy::ttl_s);
+  compare_policy_field("max_row_count", &RowPolicy::max_row_count);
+  compare_field("min_push_count", existing.row_policy.min_push_count, requested.row_policy.min_push_count);
+  compare_field("on_memory_limit", get_action_name(existing), get_action_name(requested));
   compare_field("initializer", get_initializer_name(existing), get_initializer_name(requested));
   compare_field("initializer.offset", existing.initializer.offset, requested.initializer.offset);
   compare_field("initializer.scale", existing.initializer.scale, requested.initializer.scale);
   compare_field("initializer.seed", existing.initializer.seed, requested.initializer.seed);
+  TableRecord altered{.spec = existing};
+  altered.add_version({right, requested.row_policy});
+  if (!status.is_ok() && altered.spec == requested &&
+      validate_alteration(existing, {right, requested.row_policy}).is_ok())
+    status.message += "; alter_table changes that";
   return status;
 }
 
+TableRecord apply_alteration(TableRecord table, const TableRequest& request) {
+  table.add_version({request.spec.optimizer, request.spec.row_policy});
+  return table;
+}
+
+/// Returns why `table` cannot take the settings of `request`.
+Status check_alteration(const TableRecord& table, const TableRequest& request) {
+  Status status = validate_alteration(table.spec, {request.spec.optimizer, request.spec.row_policy});
+  return status.is_ok() ? validate_table_record(apply_alteration(table, request)) : status;
+}
+
 Status validate_table_request(const TableRequest& request) {
-  if (request.action > TableAction::kDrop) {
+  if (request.action > TableAction::kAlter) {
     return make_status(StatusCode::kInvalidArgument, "table action {} is unknown", to_underlying(request.action));
   }
   return request.action == TableAction::kCreate ? validate_table_spec(request.spec) : Status{};
@@ -130,7 +162,7 @@ bool TableCatalog::append_lost_changes(std::vector<CatalogChange>& page) const {
 std::optional<CatalogChange> TableCatalog::answer_calls() {
   for (; indexed_count_ < registry_.get_changes().size(); ++indexed_count_) {
     const CatalogChange& change = registry_.get_changes()[indexed_count_];
-    if (!change.is_drop) creation_indexes_[change.table.spec.name].push_back(indexed_count_);
+    if (change.is_creation()) creation_indexes_[change.table.spec.name].push_back(indexed_count_);
   }
   while (batch_size_ > 0) {
     if (auto change = plan_change(calls_.front().request)) return change;
@@ -149,7 +181,11 @@ void TableCatalog::finish_call(TableResponse response) {
 std::vector<const TableRecord*> TableCatalog::list_named_tables(const std::string& name) const {
   std::vector<const TableRecord*> tables;
   if (const auto entry = creation_indexes_.find(name); entry != creation_indexes_.end()) {
-    for (const size_t index : entry->second) tables.push_back(&registry_.get_changes()[index].table);
+    for (const size_t index : entry->second) {
+      const TableRecord& created = registry_.get_changes()[index].table;
+      const TableRecord* altered = registry_.find_altered_table(created.id);
+      tables.push_back(altered != nullptr ? altered : &created);
+    }
   }
   return tables;
 }
@@ -169,7 +205,8 @@ const TableRecord* TableCatalog::find_table(const std::string& name) const {
 }
 
 const TableRecord* TableCatalog::find_requested_table(const TableRequest& request) const {
-  if (request.action != TableAction::kDrop || is_bug_seeded("drop_by_name")) return find_table(request.spec.name);
+  const bool names_id = request.action == TableAction::kDrop || request.action == TableAction::kAlter;
+  if (!names_id || is_bug_seeded("drop_by_name")) return find_table(request.spec.name);
   const std::vector<const TableRecord*> tables = list_named_tables(request.spec.name);
   const auto table = std::ranges::find(tables, request.table, &TableRecord::id);
   return table == tables.end() ? nullptr : *table;
@@ -194,7 +231,12 @@ std::optional<CatalogChange> TableCatalog::plan_change(const TableRequest& reque
       (count_drops(request.spec.name) <= request.drop_count || is_bug_seeded("creation_ignores_drops"))) {
     return CatalogChange{{select_table_id(request), request.spec}};
   }
-  if (request.action == TableAction::kDrop && exists) return CatalogChange{.table = *table, .is_drop = true};
+  if (request.action == TableAction::kDrop && exists) return CatalogChange{{table->id, table->spec}, /*is_drop=*/true};
+  if (request.action == TableAction::kAlter && exists && table->get_version() == request.version &&
+      check_alteration(*table, request).is_ok()) {
+    const TableRecord altered = apply_alteration(*table, request);
+    return CatalogChange{.table = {altered.id, altered.spec}, .new_version = altered.get_version()};
+  }
   return std::nullopt;
 }
 
@@ -209,11 +251,16 @@ TableResponse TableCatalog::make_response(const TableRequest& request) const {
   response.drop_count = count_drops(request.spec.name);
   // A repeated drop succeeds. So does a creation whose table was created and dropped during its call.
   const TableRecord* table = find_requested_table(request);
-  if (table == nullptr || (is_dropped(*table) && request.action == TableAction::kGet)) {
+  const bool needs_table = request.action == TableAction::kGet || request.action == TableAction::kAlter;
+  if (table == nullptr || (is_dropped(*table) && needs_table)) {
     response.status = make_status(StatusCode::kNotFound, "table {:?} does not exist", request.spec.name);
     return response;
   }
-  if (request.action == TableAction::kCreate) response.status = compare_specs(table->spec, request.spec);
+  // A worker that restarts after an alteration still states the definition of its program.
+  if (request.action == TableAction::kCreate && !table->accepts_definition(request.spec))
+    response.status = compare_specs(table->spec, request.spec);
+  if (request.action == TableAction::kAlter && table->get_version() == request.version)
+    response.status = check_alteration(*table, request);
   if (response.status.is_ok()) response.tables = {*table};
   return response;
 }

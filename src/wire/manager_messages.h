@@ -26,20 +26,22 @@ struct OpenSessionResponse {
   ClusterMap map;
 };
 
-enum class TableAction : uint32_t { kCreate, kGet, kList, kDrop };
+enum class TableAction : uint32_t { kCreate, kGet, kList, kDrop, kAlter };
 
 /// A copy of a request may run at any time after its call has ended, so each change names the state that it applies to.
 struct TableRequest {
   static constexpr FrameType kType = FrameType::kTableRequest;
   uint64_t call_id = 0;
   TableAction action{};
-  TableSpec spec;   // kGet and kDrop use only the name.
-  TableId table{};  // For kDrop, from an earlier kGet.
+  TableSpec spec;   // kGet and kDrop use only the name, and kAlter the name and the TableSettings.
+  TableId table{};  // For kDrop and kAlter, from an earlier kGet.
   /// For kCreate, from an earlier kGet. If the name has had more drops by now, nothing is created, and the response is
   /// about the last table of that name.
   uint64_t drop_count = 0;
   ClusterId cluster_id{};  // Unless it is 0, another cluster refuses the request. A restore keeps the table ids.
   uint64_t restore_generation = 0;  // Of that cluster.
+  /// For kAlter, from an earlier response. A table with another version stays as it is. The response has the table.
+  DefinitionVersion version = 0;
 };
 
 struct TableResponse {

@@ -2,19 +2,25 @@
 
 #include <array>
 #include <cstdint>
-#include <set>
+#include <map>
 #include <vector>
 
 #include "wire/request.h"
 
 namespace chainps {
 
+/// The creation, an alteration or the drop of a table.
 struct CatalogChange {
-  TableRecord table;
+  static constexpr std::array kEarlierFieldCounts = {2, 2, 2};
+  TableRecord table;  // That of an alteration or a drop has no earlier_settings.
   bool is_drop = false;
+  DefinitionVersion new_version = 0;  // Positive in an alteration.
 
-  /// Identifies the change. A table id is created once and dropped at most once.
-  [[nodiscard]] uint64_t get_key() const { return 2 * uint64_t{to_underlying(table.id)} + (is_drop ? 1 : 0); }
+  [[nodiscard]] bool is_creation() const { return !is_drop && new_version == 0; }
+  /// Identifies the change. A table id is created once, gets each version once, and is dropped at most once.
+  [[nodiscard]] uint64_t get_key() const {
+    return uint64_t{new_version} << 33U | 2 * uint64_t{to_underlying(table.id)} | (is_drop ? 1 : 0);
+  }
 
   bool operator==(const CatalogChange&) const = default;
 };
@@ -53,7 +59,9 @@ class Registry {
   [[nodiscard]] OwnerNumber get_highest_owner() const { return highest_owner_; }
   /// In the order in which this copy learned them.
   [[nodiscard]] const std::vector<CatalogChange>& get_changes() const { return changes_; }
-  [[nodiscard]] bool has_change(const CatalogChange& change) const { return keys_.contains(change.get_key()); }
+  [[nodiscard]] bool has_change(const CatalogChange& change) const { return indexes_.contains(change.get_key()); }
+  /// Returns the definition of `table` after all its alterations, or null if it has had none since its creation.
+  [[nodiscard]] const TableRecord* find_altered_table(TableId table) const;
   [[nodiscard]] RegistryVersion get_version() const {
     return {highest_owner_, changes_.size(), prefix_digests_.back()};
   }
@@ -68,10 +76,13 @@ class Registry {
   void apply_update(const RegistryUpdate& update);
 
  private:
+  void apply_alterations(TableId table);
+
   OwnerNumber highest_owner_ = 0;
   std::vector<CatalogChange> changes_;
   std::vector<uint64_t> prefix_digests_{0};  // Element i covers the first i changes.
-  std::set<uint64_t> keys_;
+  std::map<uint64_t, size_t> indexes_;       // Into changes_, by key.
+  std::map<TableId, TableRecord> altered_tables_;
 };
 
 }  // namespace chainps

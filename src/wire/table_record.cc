@@ -1,5 +1,7 @@
 #include "wire/table_record.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 
 namespace chainps {
@@ -24,6 +26,21 @@ bool TableRecord::supersedes(const TableRecord& other) const {
 void TableRecord::add_version(const TableSettings& settings) {
   earlier_settings.push_back({spec.optimizer, spec.row_policy});
   spec = replace_settings(std::move(spec), settings);
+}
+
+bool TableRecord::accepts_definition(const TableSpec& definition) const {
+  const auto has_had = [&](const auto& value, const auto& current_value, auto field) {
+    return value == current_value || std::ranges::count(earlier_settings, value, field) > 0;
+  };
+  return replace_settings(definition, {spec.optimizer, spec.row_policy}) == spec &&
+         has_had(definition.optimizer, spec.optimizer, &TableSettings::optimizer) &&
+         has_had(definition.row_policy, spec.row_policy, &TableSettings::row_policy);
+}
+
+void TableRecord::shorten_history() {
+  constexpr ptrdiff_t kRecentVersionCount = 15;
+  if (std::ssize(earlier_settings) <= kRecentVersionCount + 1) return;
+  earlier_settings.erase(earlier_settings.begin() + 1, earlier_settings.end() - kRecentVersionCount);
 }
 
 Status validate_alteration(const TableSpec& spec, const TableSettings& settings) {

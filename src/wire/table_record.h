@@ -39,7 +39,11 @@ struct TableRecord {
   [[nodiscard]] TableSpec get_spec(DefinitionVersion version) const;
   /// Whether this is a later version of the table of `other`, with the same layout of rows.
   [[nodiscard]] bool supersedes(const TableRecord& other) const;
+  /// Whether `definition` is the table's, with an optimizer and a row policy that it has or has had.
+  [[nodiscard]] bool accepts_definition(const TableSpec& definition) const;
   void add_version(const TableSettings& settings);
+  /// Keeps the first version and the latest ones, and so renumbers them. That is safe only for another cluster.
+  void shorten_history();
 
   bool operator==(const TableRecord&) const = default;
 };

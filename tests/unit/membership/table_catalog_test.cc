@@ -59,6 +59,31 @@ TEST_F(TableCatalogTest, UndetectedWipeChangesNoId) {
   EXPECT_EQ(second.get_table_id(TableAction::kCreate, "item"), item);
 }
 
+TEST_F(TableCatalogTest, AnAlterationAppliesOnlyToTheVersionThatItNames) {
+  const TableRecord created = first.call_catalog(TableAction::kCreate, "item").tables.at(0);
+  TableRequest request{.action = TableAction::kAlter, .spec = created.spec, .table = created.id};
+  request.spec.row_policy.ttl_s = 60;
+  const TableRequest late_request = request;
+  EXPECT_EQ(first.send_request(request).tables.at(0).spec, request.spec);
+  request.version = 1;
+  request.spec.optimizer.weight_decay = 0.5F;
+  const TableRecord altered = second.send_request(request).tables.at(0);
+  EXPECT_EQ(altered.get_version(), 2);
+  EXPECT_EQ(altered.get_spec(1), late_request.spec);
+  EXPECT_EQ(first.send_request(late_request).tables.at(0), altered);
+  EXPECT_EQ(first.call_catalog(TableAction::kCreate, "item").tables.at(0), altered);
+  store.records.clear();
+  EXPECT_EQ(first.call_catalog(TableAction::kList).tables.at(0), altered);
+  EXPECT_EQ(CatalogManager{store}.call_catalog(TableAction::kGet, "item").tables.at(0), altered);
+
+  request.version = 2;
+  request.spec.optimizer = Optimizer::make_adam(0.1F);
+  EXPECT_EQ(first.send_request(request).status.message,
+            "table \"item\" stores the state of optimizer sgd, which cannot change to adam");
+  first.send_request({.action = TableAction::kDrop, .spec = created.spec, .table = created.id});
+  EXPECT_EQ(first.send_request(late_request).status.code, StatusCode::kNotFound);
+}
+
 TEST_F(TableCatalogTest, ErrorsNameTheirCause) {
   first.call_catalog(TableAction::kCreate, "item");
   EXPECT_EQ(second.call_catalog(TableAction::kCreate, "item", 8).status.message,
