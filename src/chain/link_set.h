@@ -77,6 +77,8 @@ class LinkSet final : public ConnectionHandler {
   bool accept_link(ConnectionId connection, const LinkHello& hello);
   [[nodiscard]] bool has_connection(ConnectionId connection) const { return connections_.contains(connection); }
 
+  /// A link that is still held opens again.
+  void disconnect_link(Link& link);
   void broadcast_frame(const Buffer& frame);
   /// Pings, reconnects and closes unused links. This thread did not run for the last `pause`.
   void handle_tick(Duration pause);
@@ -101,7 +103,6 @@ class LinkSet final : public ConnectionHandler {
 
   std::shared_ptr<Link>& find_or_create_link(const Key& key);
   void connect_link(ServerId peer, Link& link);
-  void disconnect_link(Link& link);
   void monitor_unanswered_ping(Link& link, TimePoint previous_tick_time);
   [[nodiscard]] Duration get_backlog(const Link& link) const;
 

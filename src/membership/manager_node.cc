@@ -51,7 +51,7 @@ ManagerNode::ManagerNode(Transport& transport, ConfigStore& store, const Manager
       owners_(transport, store, registry_),
       catalog_(store, registry_),
       detector_(settings_, options.manager_addresses.size() > 1, start_time_),
-      channels_(transport, registry_),
+      channels_(transport, registry_, get_map()),
       peers_(transport, options.manager_addresses, options.manager_index),
       recoveries_(transport, options.manager_index, options.manager_addresses.size()),
       tick_timer_(transport, [this] { handle_tick(); }),
@@ -138,10 +138,13 @@ void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heart
 void ManagerNode::handle_message(ConnectionId connection, MapUpdate& update) {
   if (!publisher_.has_read_store()) return;
   const HistoryRelation relation = compare_cluster(get_map(), update.map.cluster_id, update.map.origin);
-  if (relation == HistoryRelation::kSuccessor && validate_successor_map({}, update.map).is_ok())
+  if (relation == HistoryRelation::kSuccessor && !update.is_delta() && validate_successor_map({}, update.map).is_ok())
     successor_map_ = update.map;
   if (relation != HistoryRelation::kSame || update.map.version <= get_map().version) return;
-  const Status status = publisher_.offer_map(std::move(update.map));
+  ClusterMap map;
+  if (!expand_map_update(get_map(), std::move(update), map))
+    return transport_.send_frame(connection, encode_message(MapRequest{}));
+  const Status status = publisher_.offer_map(std::move(map));
   if (!status.is_ok()) channels_.reject_connection(connection, status.message);
 }
 
@@ -160,6 +163,7 @@ void ManagerNode::handle_message(ConnectionId /*connection*/, const SuspectList&
 }
 
 void ManagerNode::handle_message(ConnectionId connection, const MapRequest& request) {
+  if (channels_.resend_whole_map(connection)) return;
   const MapVersion known_version = request.cluster_id == get_map().cluster_id ? request.known_version : kNoMapVersion;
   // A client may be the only reachable witness of a map that the store has lost.
   publisher_.record_reported_version(get_map().cluster_id, known_version);

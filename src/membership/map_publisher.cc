@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "membership/stored_record.h"
+#include "ring/map_delta.h"
 
 namespace chainps {
 namespace {
@@ -173,6 +174,7 @@ void MapPublisher::write_successor(MapDecision decision, MapVersion version, con
   if (version != map_.version + 1) map.lineage.clear();
   if (map.lineage.size() >= kLineageLength) map.lineage.erase(map.lineage.begin());
   map.lineage.push_back(transport_.generate_random());
+  record_map_ages(map_, map);
   proposal_tag_ = map.lineage.back();
   proposal_version_ = version;
   proposal_reasons_ = std::move(decision.reasons);

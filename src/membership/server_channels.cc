@@ -5,6 +5,13 @@
 #include "wire/codec.h"
 
 namespace chainps {
+namespace {
+
+/// About 3 ms of encryption and socket writes, each of which costs as much as kBytesPerSocketWrite.
+constexpr size_t kMaxMapBytesPerIteration = 2 * kMiB;
+constexpr size_t kBytesPerSocketWrite = 8 * kKiB;
+
+}  // namespace
 
 void ServerChannels::answer_heartbeat(ConnectionId connection, const ServerHeartbeat& heartbeat,
                                       const std::optional<MapFence>& fence, bool may_send_map) {
@@ -52,7 +59,6 @@ void ServerChannels::set_map(const ClusterMap& map) {
     for (auto& [connection, channel] : channels_) channel.requested_version = kNoMapVersion;
   }
   map_version_ = map.version;
-  map_frame_ = encode_message(MapUpdate{map});
 }
 
 void ServerChannels::broadcast_map() {
@@ -70,8 +76,33 @@ void ServerChannels::broadcast_registry() {
 
 void ServerChannels::send_map(ConnectionId connection, Channel& channel) {
   if (channel.is_rejected || !channel.may_send_map || channel.map_version >= map_version_) return;
-  channel.map_version = map_version_;
-  transport_.send_frame(connection, map_frame_);
+  send_timer_.fire_within(0s);
+  if (sent_map_bytes_ >= kMaxMapBytesPerIteration) {
+    delayed_connections_.insert(connection);
+    return;
+  }
+  const MapVersion known_version = std::exchange(channel.map_version, map_version_);
+  const Buffer& frame =
+      map_frames_.get_frame(std::exchange(channel.needs_whole_map, false) ? kNoMapVersion : known_version);
+  sent_map_bytes_ += kBytesPerSocketWrite + frame.size();
+  transport_.send_frame(connection, frame);
+}
+
+void ServerChannels::send_delayed_maps() {
+  sent_map_bytes_ = 0;
+  while (!delayed_connections_.empty() && sent_map_bytes_ < kMaxMapBytesPerIteration) {
+    const auto channel = channels_.find(delayed_connections_.extract(delayed_connections_.begin()).value());
+    if (channel != channels_.end()) send_map(channel->first, channel->second);
+  }
+}
+
+bool ServerChannels::resend_whole_map(ConnectionId connection) {
+  const auto channel = channels_.find(connection);
+  if (channel == channels_.end()) return false;
+  channel->second.map_version = kNoMapVersion;  // The next heartbeat tells whether it still lacks the map.
+  channel->second.needs_whole_map = true;
+  channel->second.may_send_map = false;
+  return true;
 }
 
 // Every server announces a new map within one heartbeat interval, and one copy is enough.

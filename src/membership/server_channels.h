@@ -1,8 +1,10 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "wire/control_messages.h"
+#include "wire/map_frames.h"
 #include "wire/transport.h"
 
 namespace chainps {
@@ -11,7 +13,9 @@ namespace chainps {
 /// registry are newer.
 class ServerChannels {
  public:
-  ServerChannels(Transport& transport, const Registry& registry) : transport_(transport), registry_(registry) {}
+  /// `registry` and `map` are the manager's current ones.
+  ServerChannels(Transport& transport, const Registry& registry, const ClusterMap& map)
+      : transport_(transport), registry_(registry), map_frames_(map) {}
 
   /// `may_send_map` also applies to the broadcasts until the connection's next heartbeat.
   void answer_heartbeat(ConnectionId connection, const ServerHeartbeat& heartbeat, const std::optional<MapFence>& fence,
@@ -26,8 +30,10 @@ class ServerChannels {
   void broadcast_map();
   /// Likewise for what the registry has gained since the previous call.
   void broadcast_registry();
-  /// Returns the map as a MapUpdate.
-  [[nodiscard]] const Buffer& get_map_frame() const { return map_frame_; }
+  /// Returns the whole map as a MapUpdate.
+  const Buffer& get_map_frame() { return map_frames_.get_frame(); }
+  /// Call it if a delta did not apply. Returns false if `connection` is not that of a server.
+  bool resend_whole_map(ConnectionId connection);
   void set_prefault_hints(std::map<ServerId, uint64_t> hints) { prefault_hints_ = std::move(hints); }
 
  private:
@@ -40,9 +46,11 @@ class ServerChannels {
     bool is_first_thread = false;
     bool is_rejected = false;
     bool may_send_map = false;
+    bool needs_whole_map = false;
   };
 
   void send_map(ConnectionId connection, Channel& channel);
+  void send_delayed_maps();
   void request_map(ConnectionId connection, Channel& channel, MapVersion server_version);
   void exchange_registry(ConnectionId connection, const RegistryVersion& server_version);
 
@@ -51,7 +59,11 @@ class ServerChannels {
   std::map<ConnectionId, Channel> channels_;
   ClusterId cluster_id_{};
   MapVersion map_version_{};
-  Buffer map_frame_;
+  MapFrames map_frames_;
+  // Maps for thousands of connections are spread over several iterations of the event loop.
+  size_t sent_map_bytes_ = 0;  // Since `send_timer_` last fired.
+  std::set<ConnectionId> delayed_connections_;
+  Timer send_timer_{transport_, [this] { send_delayed_maps(); }};
   RegistryVersion broadcast_version_;
   TimePoint next_request_time_;
   std::map<ServerId, uint64_t> prefault_hints_;

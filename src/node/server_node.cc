@@ -35,7 +35,6 @@ ServerNode::ServerNode(Transport& transport, MemorySource& memory, FileSystem& f
     : transport_(transport),
       options_(std::move(options)),
       map_(std::move(options_.inherited_configuration.map)),
-      map_frame_(encode_message(MapUpdate{map_})),
       fence_(options_.inherited_configuration.fence),
       is_map_inherited_(map_.version != kNoMapVersion),
       registry_(options_.inherited_configuration.registry),
@@ -135,7 +134,7 @@ Status ServerNode::handle_client_frame(ConnectionId connection, Buffer frame) {
     gateway_.handle_request(connection, std::move(frame));
   } else if (const auto request = decode_message<MapRequest>(frame)) {
     if (request->known_version >= map_.version) map_subscriptions_.add_subscription(connection);
-    answer_map_request(connection, *request);
+    if (request->known_version < map_.version) answer_map_request(connection, MapRequest{});
   } else if (auto notice = decode_message<CommitNotice>(frame)) {
     replicas_.route_commit(*std::move(notice));
   } else if (auto report = decode_message<WorkerReport>(frame); report && report->latencies.is_valid()) {
@@ -179,17 +178,18 @@ void ServerNode::handle_manager_frame(ConnectionId connection, const Buffer& fra
     // A map ends every rebuild, and only a manager that has a map accepts these updates.
     for (Buffer& drops : std::exchange(context_.rebuilt_drops, {}).encode_updates({}, map_.cluster_id))
       transport_.send_frame(connection, std::move(drops));
-    adopt_map(frame);
+    if (!handle_map_frame(frame)) transport_.send_frame(connection, encode_message(MapRequest{}));
   }
 }
 
 void ServerNode::answer_map_request(ConnectionId connection, const MapRequest& request) {
   const bool is_congested = transport_.get_queued_bytes(connection) > options_.limits.client_queue_bytes;
-  if (map_.version > request.known_version && !is_congested) transport_.send_frame(connection, map_frame_);
+  if (map_.version > request.known_version && !is_congested)
+    transport_.send_frame(connection, map_frames_.get_frame(request.known_version));
 }
 
 void ServerNode::handle_link_open(Link& link) {
-  if (map_.version != kNoMapVersion) link.send_frame(map_frame_);
+  if (map_.version != kNoMapVersion) link.send_frame(map_frames_.get_frame());
   replicas_.notify_roles(&LinkObserver::handle_link_open, link);
 }
 
@@ -200,7 +200,8 @@ void ServerNode::handle_link_close(Link& link) {
 
 void ServerNode::handle_link_frame(Link& link, Buffer frame) {
   if (get_frame_type(frame) == FrameType::kMapUpdate) {
-    adopt_map(frame);
+    // The messages of the new epochs must not precede the map, so the link starts again, with the whole map.
+    if (!handle_map_frame(frame)) links_.disconnect_link(link);
   } else if (auto notice = decode_message<CommitNotice>(frame)) {
     replicas_.route_commit(*std::move(notice));
   } else {
@@ -208,9 +209,7 @@ void ServerNode::handle_link_frame(Link& link, Buffer frame) {
   }
 }
 
-bool ServerNode::replaces_cluster(const ClusterMap& map) const {
-  return is_map_inherited_ && map.cluster_id != map_.cluster_id;
-}
+bool ServerNode::replaces_cluster(ClusterId cluster) const { return is_map_inherited_ && cluster != map_.cluster_id; }
 
 Status ServerNode::validate_map(const ClusterMap& map) {
   if (map.durability != options_.info.durability) {
@@ -218,7 +217,7 @@ Status ServerNode::validate_map(const ClusterMap& map) {
                        "the cluster was created with durability '{}', but the cluster file differs",
                        kDurabilityNames.at(map.durability == Durability::kDisk));
   }
-  if (!replaces_cluster(map)) {
+  if (!replaces_cluster(map.cluster_id)) {
     Status status = map.cluster_id == map_.cluster_id ? history_guard_.check_successor(map) : Status{};
     if (status.is_ok()) status = validate_successor_map(map_, map);
     return status.is_ok() ? replicas_.validate_memberships(map) : status;
@@ -231,33 +230,46 @@ Status ServerNode::validate_map(const ClusterMap& map) {
   return validate_successor_map({}, map);
 }
 
-void ServerNode::adopt_map(const Buffer& frame) {
-  if (stop_) return;  // A new role could acknowledge an entry that the saved files lack.
-  auto update = decode_message<MapUpdate>(frame);
+bool ServerNode::handle_map_frame(const Buffer& frame) {
+  const auto version = peek_map_version(frame);
+  if (stop_ || !version) return true;  // A new role could acknowledge an entry that the saved files lack.
   // Invariant: no map from below the fence takes effect, because the managers continue as if it had never existed.
   const MapVersion min_version =
       std::max(map_.version + 1, is_bug_seeded("no_map_fence") ? kNoMapVersion : fence_.min_version);
-  if (!update || (update->map.version < min_version && !replaces_cluster(update->map))) return;
-  if (update->map.origin.restore_generation < options_.min_restore_generation) return;
-  if (const Status status = validate_map(update->map); !status.is_ok()) {
+  if (version->second < min_version && !replaces_cluster(version->first)) return true;
+  auto update = decode_message<MapUpdate>(frame);
+  if (!update || update->map.origin.restore_generation < options_.min_restore_generation) return true;
+  if (!expand_map_update(map_, *std::move(update), other_map_)) {
+    record_probe("map_delta_does_not_apply");
+    return false;
+  }
+  if (const Status status = validate_map(other_map_); status.is_ok()) {
+    adopt_other_map();
+  } else {
     map_error_ = status.message;
-    if (std::exchange(refused_map_version_, update->map.version) != update->map.version) {
-      write_error("refused cluster map version {}: {}", update->map.version, status.message);
+    if (std::exchange(refused_map_version_, other_map_.version) != other_map_.version) {
+      write_error("refused cluster map version {}: {}", other_map_.version, status.message);
     }
     if (history_guard_.get_abandoning_recovery()) clients_.close_connections();
-    return;
   }
-  if (replaces_cluster(update->map)) {
+  return true;
+}
+
+void ServerNode::adopt_other_map() {
+  if (replaces_cluster(other_map_.cluster_id)) {
     configuration_file_.archive_configuration({map_, {registry_.get_highest_owner(), registry_.get_changes()}, fence_});
     registry_ = {};
     context_.rebuilt_drops = {};  // A restore may bring these tables back.
     fence_ = {};
   }
-  const bool is_eviction = map_.is_available(options_.info.id) && !update->map.is_available(options_.info.id);
-  const ClusterMap previous_map = std::exchange(map_, std::move(update->map));
+  const bool is_eviction = map_.is_available(options_.info.id) && !other_map_.is_available(options_.info.id);
+  std::swap(map_, other_map_);
+  const ClusterMap& previous_map = other_map_;
   if (options_.thread_index == 0) log_availability_change(options_.info.id, previous_map, map_);
-  prefetch_server_addresses(transport_, map_);
-  map_frame_ = frame.compact();
+  prefetch_server_addresses(transport_, map_, is_map_inherited_ ? nullptr : &previous_map);
+  // Each neighbour has been sent the previous map.
+  const Buffer frame =
+      map_frames_.get_frame(previous_map.cluster_id == map_.cluster_id ? previous_map.version : kNoMapVersion);
   is_map_inherited_ = false;
   if (options_.thread_index == 0 && !context_.is_durable()) cluster_marker_.write_once();
   has_synced_range_ = std::ranges::any_of(
@@ -266,11 +278,11 @@ void ServerNode::adopt_map(const Buffer& frame) {
   map_error_.clear();
   history_guard_.record_adopted_map();
   // The map precedes this thread's messages of the new epochs on every link, so no neighbour has to buffer them.
-  links_.broadcast_frame(map_frame_);
+  links_.broadcast_frame(frame);
   replicas_.adopt_map(previous_map);
   gateway_.adopt_map(map_, options_.info);
   file_survey_.adopt_map();
-  map_subscriptions_.publish_map(map_.version, map_frame_);
+  map_subscriptions_.publish_map(map_.version, map_frames_.get_frame());
   // The clients have closed their ends, but a partition may have hidden that. Later replies must not be sent there.
   if (is_eviction) clients_.close_connections();
   directory_.remove_obsolete_inherited_files();

@@ -16,6 +16,7 @@
 #include "node/peer_survey.h"
 #include "node/replica_set.h"
 #include "node/thread_load_meter.h"
+#include "wire/map_frames.h"
 
 namespace chainps {
 
@@ -77,9 +78,11 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   Status handle_client_frame(ConnectionId connection, Buffer frame);
   void handle_manager_frame(ConnectionId connection, const Buffer& frame);
   void answer_map_request(ConnectionId connection, const MapRequest& request);
-  [[nodiscard]] bool replaces_cluster(const ClusterMap& map) const;
+  [[nodiscard]] bool replaces_cluster(ClusterId cluster) const;
   Status validate_map(const ClusterMap& map);
-  void adopt_map(const Buffer& frame);
+  /// Returns false if `frame` is a delta of a newer map that does not apply to `map_`.
+  bool handle_map_frame(const Buffer& frame);
+  void adopt_other_map();
   void suspend_service(const ServiceSuspension& suspension);
   void accept_fence(const MapFenceRequest& request);
   void handle_stored_map(MapVersion version);
@@ -91,7 +94,8 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   ServerNodeOptions options_;
   NodeService* service_ = nullptr;
   ClusterMap map_;
-  Buffer map_frame_;
+  MapFrames map_frames_{map_};
+  ClusterMap other_map_;  // The next map, and then the previous one. Kept for its allocations.
   MapFence fence_;
   bool is_map_inherited_;  // An earlier process adopted `map_`, perhaps in a cluster that has been replaced since.
   bool has_synced_range_ = false;  // A rebuild may need the synced files of some thread of this server.

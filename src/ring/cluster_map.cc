@@ -1,25 +1,74 @@
 #include "ring/cluster_map.h"
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include <algorithm>
 
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/test_hooks.h"
+#include "base/thread_instance.h"
 
 namespace chainps {
 namespace {
 
-Status validate_range(const ClusterMap& map, const RangeConfig& range) {
-  for (const ServerId server : range.list_referenced_servers()) {
-    const ServerRecord* record = map.find_server(server);
-    if (record == nullptr || record->info.thread_count == 0) {
-      return make_status(StatusCode::kInvalidArgument, "range {} names server {:x}, which has no valid record",
-                         to_underlying(range.id), to_underlying(server));
-    }
+/// Calls `visitor` at least once with each server of RangeConfig::list_referenced_servers().
+template <class Visitor>
+void visit_referenced_servers(const RangeConfig& range, const Visitor& visitor) {
+  std::ranges::for_each(range.members, visitor);
+  std::ranges::for_each(range.joiners, visitor);
+  std::ranges::for_each(range.former_members, visitor, &FormerMember::server);
+  if (range.rebuild) {
+    visitor(range.rebuild->target);
+    std::ranges::for_each(range.rebuild->sources, visitor);
   }
-  std::vector<ServerId> participants = range.list_participants();
-  std::ranges::sort(participants);
-  if (std::ranges::adjacent_find(participants) != participants.end()) {
+  for (const EpochJoiners& entry : range.joiner_history) {
+    std::ranges::for_each(entry.joiners, visitor);
+    std::ranges::for_each(entry.synced_members, visitor);
+  }
+}
+
+/// The index at which the calling thread last found each server, in whichever map. A map is a plain value that any code
+/// edits, so an index inside it could be stale. A hint is checked, and successive maps have nearly the same order.
+struct ServerIndexHints {
+  boost::unordered_flat_map<ServerId, size_t> indexes;
+};
+
+/// Returns servers.size() if none has the id `server`.
+size_t find_server_index(const std::vector<ServerRecord>& servers, ServerId server) {
+  constexpr size_t kMaxScannedCount = 16;
+  const auto scan_servers = [&](size_t first_index) {
+    for (size_t distance = 0; distance < servers.size(); ++distance) {
+      for (const size_t index : {first_index + distance, first_index - distance - 1}) {
+        if (index < servers.size() && servers[index].info.id == server) return index;
+      }
+    }
+    return servers.size();
+  };
+  if (servers.size() <= kMaxScannedCount) return scan_servers(0);
+  auto& hints = get_thread_instance<ServerIndexHints>().indexes;
+  if (hints.empty() || hints.size() > 4 * servers.size()) {
+    hints.clear();
+    for (size_t index = 0; index < servers.size(); ++index) hints[servers[index].info.id] = index;
+  }
+  size_t& hint = hints[server];
+  return hint = scan_servers(std::min(hint, servers.size() - 1));
+}
+
+Status validate_range(const ClusterMap& map, const RangeConfig& range) {
+  std::optional<ServerId> invalid_server;
+  visit_referenced_servers(range, [&](ServerId server) {
+    const ServerRecord* record = map.find_server(server);
+    if (record == nullptr || record->info.thread_count == 0) invalid_server = server;
+  });
+  if (invalid_server) {
+    return make_status(StatusCode::kInvalidArgument, "range {} names server {:x}, which has no valid record",
+                       to_underlying(range.id), to_underlying(*invalid_server));
+  }
+  const auto is_repeated = [&](ServerId server) {
+    return std::ranges::count(range.members, server) + std::ranges::count(range.joiners, server) > 1;
+  };
+  if (std::ranges::any_of(range.members, is_repeated) || std::ranges::any_of(range.joiners, is_repeated)) {
     return make_status(StatusCode::kInvalidArgument, "range {} has a duplicate participant", to_underlying(range.id));
   }
   if (range.rebuild && !map.has_crashed(range.rebuild->target) &&
@@ -103,27 +152,27 @@ std::vector<ServerId> RangeConfig::list_participants() const {
 }
 
 std::vector<ServerId> RangeConfig::list_referenced_servers() const {
-  std::vector<ServerId> servers = list_participants();
-  for (const FormerMember& former_member : former_members) servers.push_back(former_member.server);
-  if (rebuild) {
-    servers.push_back(rebuild->target);
-    servers.insert(servers.end(), rebuild->sources.begin(), rebuild->sources.end());
-  }
-  for (const EpochJoiners& entry : joiner_history) {
-    servers.insert(servers.end(), entry.joiners.begin(), entry.joiners.end());
-    servers.insert(servers.end(), entry.synced_members.begin(), entry.synced_members.end());
-  }
+  std::vector<ServerId> servers;
+  visit_referenced_servers(*this, [&](ServerId server) { servers.push_back(server); });
   std::ranges::sort(servers);
   servers.erase(std::unique(servers.begin(), servers.end()), servers.end());
   return servers;
 }
 
+bool RangeConfig::refers_to(ServerId server) const {
+  bool is_found = false;
+  visit_referenced_servers(*this, [&](ServerId other) { is_found = is_found || other == server; });
+  return is_found;
+}
+
 const ServerRecord* ClusterMap::find_server(ServerId server) const {
-  return find_element(servers, server, [](const ServerRecord& record) { return record.info.id; });
+  const size_t index = find_server_index(servers, server);
+  return index < servers.size() ? &servers[index] : nullptr;
 }
 
 ServerRecord* ClusterMap::find_server(ServerId server) {
-  return find_element(servers, server, [](const ServerRecord& record) { return record.info.id; });
+  const size_t index = find_server_index(servers, server);
+  return index < servers.size() ? &servers[index] : nullptr;
 }
 
 bool ClusterMap::is_available(ServerId server) const {
@@ -158,8 +207,7 @@ bool ClusterMap::share_failure_domain(ServerId first, ServerId second) const {
 }
 
 size_t ClusterMap::count_held_ranges(ServerId server) const {
-  return std::ranges::count_if(
-      ranges, [&](const RangeConfig& range) { return contains_value(range.list_referenced_servers(), server); });
+  return std::ranges::count_if(ranges, [&](const RangeConfig& range) { return range.refers_to(server); });
 }
 
 bool ClusterMap::is_stable(const RangeConfig& range) const {

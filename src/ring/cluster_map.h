@@ -201,9 +201,21 @@ struct RangeConfig {
   /// Returns the participants, former members, servers of the history and of the rebuild, sorted and without
   /// duplicates.
   [[nodiscard]] std::vector<ServerId> list_referenced_servers() const;
+  /// Whether list_referenced_servers() has `server`.
+  [[nodiscard]] bool refers_to(ServerId server) const;
   [[nodiscard]] uint32_t get_thread_index(const ServerInfo& server) const { return thread_key % server.thread_count; }
 
   bool operator==(const RangeConfig&) const = default;
+};
+
+/// For each element of a map's lists: for how many versions it has not changed. See ring/map_delta.h.
+struct MapAges {
+  MapVersion version{};  // They say nothing about a map of another version.
+  std::vector<uint8_t> servers;
+  std::vector<uint8_t> ranges;
+  std::vector<uint8_t> ring;
+
+  bool operator==(const MapAges&) const = default;
 };
 
 /// The configuration that the managers decide and that servers and clients follow.
@@ -224,8 +236,9 @@ struct ClusterMap {
   std::vector<MapRecovery> recoveries;  // The latest, oldest first.
   std::vector<ServerId>
       removed_servers;  // The latest that an operator has removed, and that `servers` no longer lists.
+  MapAges ages;
 
-  static constexpr std::array kEarlierFieldCounts = {10, 10};
+  static constexpr std::array kEarlierFieldCounts = {10, 10, 13};
 
   [[nodiscard]] const ServerRecord* find_server(ServerId server) const;
   [[nodiscard]] ServerRecord* find_server(ServerId server);

@@ -74,6 +74,9 @@ struct MapRequest {
 struct MapUpdate {
   static constexpr FrameType kType = FrameType::kMapUpdate;
   ClusterMap map;
+  MapVersion base_version{};  // Unless it is 0, `map` is a delta since that version. See wire/map_frames.h.
+
+  [[nodiscard]] bool is_delta() const { return base_version != kNoMapVersion; }
 };
 
 /// From a manager to each server thread during a recovery of the map. The next heartbeats answer it.

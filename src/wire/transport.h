@@ -123,10 +123,12 @@ class Transport {
   virtual void destroy_timer(TimerId timer) = 0;
 };
 
-/// Any server of `map` may become a peer in a failover.
-inline void prefetch_server_addresses(Transport& transport, const ClusterMap& map) {
+/// Any server of `map` may become a peer in a failover. Skips those that were prefetched for `previous_map`.
+inline void prefetch_server_addresses(Transport& transport, const ClusterMap& map,
+                                      const ClusterMap* previous_map = nullptr) {
   for (const ServerRecord& server : map.servers) {
-    if (server.is_available()) transport.prefetch_address(make_endpoint(server.info));
+    if (server.is_available() && (previous_map == nullptr || !previous_map->is_available(server.info.id)))
+      transport.prefetch_address(make_endpoint(server.info));
   }
 }
 

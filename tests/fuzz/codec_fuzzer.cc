@@ -6,11 +6,13 @@
 #include "checkpoint/messages.h"
 #include "checkpoint/restore_shares.h"
 #include "fuzz/fuzz_target.h"
+#include "ring/map_delta.h"
 #include "unit/ring/test_maps.h"
 #include "wire/admin_messages.h"
 #include "wire/chain_messages.h"
 #include "wire/codec.h"
 #include "wire/manager_messages.h"
+#include "wire/map_frames.h"
 #include "wire/worker_report.h"
 
 namespace chainps {
@@ -24,6 +26,13 @@ ClusterMap make_map(uint64_t version) {
   return map;
 }
 
+MapUpdate make_delta_update() {
+  ClusterMap map = make_map(2);
+  map.servers[1].state = ServerState::kEvicted;
+  record_map_ages(make_map(1), map);
+  return {make_map_delta(map, MapVersion{1}), MapVersion{1}};
+}
+
 /// Calls `visitor` with one message of each type.
 template <class Visitor>
 void for_each_example(const Visitor& visitor) {
@@ -34,6 +43,7 @@ void for_each_example(const Visitor& visitor) {
                                    WorkerReport{{"worker"}},
                                    MapRequest{},
                                    MapUpdate{make_map(2)},
+                                   make_delta_update(),
                                    ServerHeartbeat{.server = make_server(1), .replicas = {{}}, .links = {{}}},
                                    PrefaultHint{},
                                    SurveyRequest{},
@@ -69,9 +79,10 @@ void check_round_trip(const Buffer& frame) {
 }
 
 /// Performs the lookups that servers and clients perform on a map that they have accepted.
-void check_map(const ClusterMap& map) {
+void check_map_update(const MapUpdate& update) {
   static const ClusterMap previous_map = make_map(1);
-  if (!validate_successor_map(previous_map, map).is_ok()) return;
+  ClusterMap map;
+  if (!expand_map_update(previous_map, update, map) || !validate_successor_map(previous_map, map).is_ok()) return;
   for (const RangeConfig& range : map.ranges) {
     CHAINPS_CHECK(&map.ranges.at(map.find_range_index(range.arc.last)) == &range);
     for (const ServerId id : range.list_participants()) {
@@ -92,7 +103,7 @@ std::vector<FuzzInput> generate_seeds() {
 void run_input(std::span<const std::byte> input) {
   for (const Buffer& frame : split_frames(input)) {
     for_each_example([&]<class Message>(const Message& /*example*/) { check_round_trip<Message>(frame); });
-    if (const auto update = decode_message<MapUpdate>(frame)) check_map(update->map);
+    if (const auto update = decode_message<MapUpdate>(frame)) check_map_update(*update);
   }
 }
 

@@ -26,10 +26,14 @@ void FrameMonitor::check_reply(const Buffer& frame) {
 void FrameMonitor::check_map(const Buffer& frame) {
   const uint64_t hash = hash_bytes(frame.get_bytes());
   if (map_versions_.contains(hash)) return;
-  const ClusterMap map = decode_message<MapUpdate>(frame)->map;
-  const std::pair version(map.origin.restore_generation, map.version);
-  for (const auto& [other_hash, other_version] : map_versions_) {
-    if (other_version == version) throw Violation("unique epochs: two different maps have version {}", map.version);
+  const auto [map, base_version] = decode_message<MapUpdate>(frame).value();
+  // A server encodes the map that it has assembled from deltas, so this also checks those.
+  const MapIdentity version{map.origin.restore_generation, map.version, base_version,
+                            map.lineage.empty() ? 0 : map.lineage.back()};
+  for (const auto& [other_hash, other] : map_versions_) {
+    if (other.restore_generation == version.restore_generation && other.version == version.version &&
+        (other.base_version == version.base_version || other.tag != version.tag))
+      throw Violation("unique epochs: two different maps have version {}", map.version);
   }
   map_versions_[hash] = version;
 }

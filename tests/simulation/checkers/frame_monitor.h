@@ -18,13 +18,19 @@ class FrameMonitor {
   void check_frame(const Buffer& frame);
 
  private:
+  struct MapIdentity {
+    uint64_t restore_generation = 0;
+    MapVersion version{};
+    MapVersion base_version{};
+    uint64_t tag = 0;
+  };
+
   void check_reply(const Buffer& frame);
   void check_map(const Buffer& frame);
 
   boost::unordered_flat_map<std::pair<RangeId, LogIndex>, std::pair<ClientId, uint64_t>> answered_requests_;
-  boost::unordered_flat_map<uint64_t, std::pair<uint64_t, MapVersion>>
-      map_versions_;                   // With the restore generation, by the frame's hash.
-  bool has_mergeable_pushes_ = false;  // Merged pushes share an index.
+  boost::unordered_flat_map<uint64_t, MapIdentity> map_versions_;  // By the frame's hash.
+  bool has_mergeable_pushes_ = false;                              // Merged pushes share an index.
 };
 
 }  // namespace chainps::simulation

@@ -166,9 +166,11 @@ void request_server_action(Simulation& simulation, ServerAction action, const Si
 
 void accept_loss_of_server(Simulation& simulation, const SimulatedServer& server) {
   write_trace("accept the loss of {}", server.info.name);
-  send_to_managers(simulation,
-                   encode_message(ServerActionRequest{
-                       .action = ServerAction::kRemove, .servers = {server.info.id}, .accepts_data_loss = true}));
+  const Buffer frame = encode_message(
+      ServerActionRequest{.action = ServerAction::kRemove, .servers = {server.info.id}, .accepts_data_loss = true});
+  // Like `chainps remove`, it repeats the request: a manager refuses it during each periodic read of the store.
+  for (const Duration delay : {0ms, 100ms})
+    simulation.scheduler.schedule_task(delay, [&simulation, frame] { send_to_managers(simulation, frame); });
 }
 
 void restore_store(Simulation& simulation, const VirtualStore::Records& backup, RecoveryCause cause) {

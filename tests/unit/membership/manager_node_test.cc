@@ -63,7 +63,9 @@ struct ManagerNodeTest : testing::Test {
       for (const ServerInfo& peer : servers) heartbeat.survey_results.push_back({peer.id, true});
       transport.deliver_frame(transport.find_connection(server.name), encode_message(heartbeat));
     }
-    for (const auto& [connection, update] : take_messages<MapUpdate>()) map = update.map;
+    for (const auto& [connection, update] : take_messages<MapUpdate>()) {
+      if (ClusterMap next; expand_map_update(map, update, next)) map = next;
+    }
     for (const auto& [connection, request] : take_messages<MapFenceRequest>()) fence = request.fence;
     for (const auto& [connection, update] : take_messages<RegistryUpdate>()) registry.apply_update(update);
     for (const auto& [connection, request] : take_messages<MapRequest>())
@@ -121,6 +123,7 @@ TEST_F(ManagerNodeTest, NewManagerRestoresAWipedStoreFromTheServers) {
   ClusterMap expected_map = original;
   expected_map.version = expected_map.version + kRecoveryVersionGap;
   expected_map.lineage = map.lineage;
+  expected_map.ages = map.ages;
   expected_map.recoveries = {{original.version, map.recoveries.at(0).tag, RecoveryBasis::kLiveWitnesses}};
   for (RangeConfig& range : expected_map.ranges) range.epoch = Epoch{to_underlying(expected_map.version)};
   EXPECT_EQ(store.records[kMapKey], encode_record(expected_map));
