@@ -8,7 +8,7 @@ import torch
 from chainps._arguments import check_type
 from chainps.errors import InvalidArgumentError
 from chainps.torch.embedding import EmbeddingBag
-from chainps.torch.module import InputIds, ServerModule, convert_input, run_eagerly, start_pull
+from chainps.torch.module import InputIds, ServerModule, run_eagerly, start_pull
 
 
 class EmbeddingCollection(torch.nn.ModuleDict):
@@ -41,7 +41,7 @@ class EmbeddingCollection(torch.nn.ModuleDict):
             if module is None:
                 raise InvalidArgumentError(f"inputs has the key {key!r}, which names no module of the collection")
             if isinstance(module, ServerModule):  # One with several keys pulls the others by itself.
-                ids.setdefault(module, convert_input(_get_arguments(module, value)[0]))
+                ids.setdefault(module, module._convert_input(_get_arguments(module, value)[0]))
         return ids
 
 

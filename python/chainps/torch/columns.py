@@ -16,11 +16,18 @@ from typing import NamedTuple
 import torch
 from torch.multiprocessing.reductions import StorageWeakRef
 
-from chainps._arguments import convert_ids
 from chainps.errors import InvalidArgumentError, NotFoundError
-from chainps.table import Rows, Table, pull_counts
+from chainps.table import pull_counts
 from chainps.torch.call_arguments import list_id_arguments
-from chainps.torch.module import InputIds, Selection, ServerModule, merge_selections
+from chainps.torch.module import (
+    InputIds,
+    PrefetchKey,
+    PulledRows,
+    Selection,
+    ServerModule,
+    merge_selections,
+    pull_selections,
+)
 
 
 class _Layout(NamedTuple):
@@ -40,9 +47,9 @@ class _Column(NamedTuple):
 
 
 class _Prediction(NamedTuple):
-    key: tuple[int, bytes]
+    key: PrefetchKey
     selection: Selection
-    rows: dict[Table, Rows]
+    rows: PulledRows
     pull_count: int  # Of the module's table, including this pull.
 
 
@@ -65,7 +72,7 @@ class _ColumnPredictor(threading.local):
         self._group: dict[int, _Column] = {}  # By id() of the module.
         self._predictions = weakref.WeakKeyDictionary[ServerModule, _Prediction]()
 
-    def fetch_rows(self, module: ServerModule, input: object, ids: InputIds) -> tuple[Selection, dict[Table, Rows]]:
+    def fetch_rows(self, module: ServerModule, input: object, ids: InputIds) -> tuple[Selection, PulledRows]:
         """Returns the rows of `ids`, which are the converted `input`. Evaluation reads them at the time of its call."""
         if module._prefetches or type(input) is not torch.Tensor or not (module.training and torch.is_grad_enabled()):
             return module._fetch_rows(ids)
@@ -101,12 +108,12 @@ class _ColumnPredictor(threading.local):
             # A wrong prediction may have invalid ids, a dropped table or too many rows. Each module then pulls for
             # itself, and reports only the errors of its actual input.
             with contextlib.suppress(InvalidArgumentError, NotFoundError):
-                self._pull_predictions(module, _predict_inputs(previous_columns, tensors))
+                self._pull_predictions(_predict_inputs(previous_columns, tensors))
 
-    def _pull_predictions(self, first_module: ServerModule, inputs: dict[ServerModule, InputIds]) -> None:
-        selections, ids = merge_selections(inputs)
+    def _pull_predictions(self, inputs: dict[ServerModule, InputIds]) -> None:
+        selections = merge_selections(inputs)
         counts = {module: _count_pulls(selection) + 1 for module, selection in selections.items()}
-        rows = first_module.client.pull(ids)
+        rows = pull_selections(selections.values())
         for module, selection in selections.items():
             self._predictions[module] = _Prediction(module._make_key(inputs[module]), selection, rows, counts[module])
 
@@ -129,10 +136,10 @@ def _predict_inputs(columns: list[_Column], sources: list[torch.Tensor]) -> dict
                 continue
             source = sources[source_index]
             if layout == source_layout:  # Its length may differ in each batch, as for an EmbeddingBag.
-                inputs[module] = convert_ids(source)
+                inputs[module] = module._convert_input(source)
             elif (source.shape, source.stride()) == (source_layout.shape, source_layout.strides):
                 offset = source.storage_offset() + layout.offset - source_layout.offset
-                inputs[module] = convert_ids(source.as_strided(layout.shape, layout.strides, offset))
+                inputs[module] = module._convert_input(source.as_strided(layout.shape, layout.strides, offset))
     return inputs
 
 

@@ -20,8 +20,9 @@ from chainps.client import Client
 from chainps.errors import ArgumentTypeError, IdOutOfRangeError, InvalidArgumentError, UnsupportedOperationError
 from chainps.initializers import Initializer, Normal
 from chainps.optimizers import Optimizer
-from chainps.table import Rows, Table
+from chainps.table import Ids, Rows, Table
 from chainps.torch.columns import column_predictor
+from chainps.torch.device import DeviceIds, deduplicate_ids, is_accelerator, use_on_current_stream
 from chainps.torch.load_policy import check_whole_load, entry_checks, is_keeping_rows
 from chainps.torch.loads import check_load
 from chainps.torch.matrix import TableMatrix
@@ -39,7 +40,7 @@ class _Lookup(NamedTuple):
     """The pulled `rows` of the distinct `ids`, and the index in those of each input id and of the padding id."""
 
     ids: NDArray[np.int64]
-    rows: Rows
+    rows: Rows | torch.Tensor
     indices: torch.Tensor
     padding_index: int | None
 
@@ -179,10 +180,21 @@ class _EmbeddingBase(ServerModule):
     def _get_write_count(self) -> int:
         return self._get_weight().matrix.write_count
 
-    def _select_rows(self, ids: InputIds) -> Selection:
-        if ids is None:
+    def _convert_input(self, input: Ids) -> NDArray[np.uint64] | DeviceIds:
+        refuse_tracing(input)
+        if input is None:
             raise ArgumentTypeError(f"ids of {self.table.name!r} must be integers, got None")
-        if self.scale_grad_by_freq:  # The gradient of functional.embedding_bag then depends on the order of the rows.
+        device = self._get_weight().device
+        return DeviceIds(input, device) if is_accelerator(device) else convert_ids(input)
+
+    def _select_rows(self, ids: InputIds) -> Selection:
+        assert ids is not None
+        row_indices: NDArray[np.intp] | torch.Tensor
+        if isinstance(ids, DeviceIds):
+            if not hasattr(ids, "distinct_ids"):
+                deduplicate_ids([ids])
+            distinct_ids, row_indices = ids.distinct_ids, ids.row_indices
+        elif self.scale_grad_by_freq:  # The gradient of functional.embedding_bag then depends on the order of the rows.
             distinct_ids, row_indices = np.unique(ids.view(np.int64).ravel(), return_inverse=True)
         else:
             distinct_ids, row_indices = find_distinct_ids(ids.view(np.int64))
@@ -195,14 +207,13 @@ class _EmbeddingBase(ServerModule):
         return Selection({weight.table: distinct_ids}, row_indices)
 
     def _look_up(self, input: ArrayLike) -> _Lookup:
-        refuse_tracing(input)
-        input_ids = convert_ids(input)
+        input_ids = self._convert_input(input)
         selection, rows = column_predictor.fetch_rows(self, input, input_ids)
         parameter = self._get_weight()
         ids = selection.ids[parameter.table]
         assert ids is not None and selection.row_indices is not None
         padding_index = None if self.padding_idx is None else _find_index(ids, self.padding_idx)
-        indices = torch.from_numpy(selection.row_indices.reshape(input_ids.shape)).to(parameter.device)
+        indices = use_on_current_stream(selection.row_indices.reshape(input_ids.shape), parameter.device)
         return _Lookup(ids, rows[parameter.table], indices, padding_index)
 
     def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, keep_vars: bool) -> None:
@@ -211,7 +222,9 @@ class _EmbeddingBase(ServerModule):
         if is_keeping_rows():
             del destination[key]
         elif not keep_vars:
-            add_copied_entry(destination, key, weight, lambda: save_entry(weight.matrix, destination, key))
+            add_copied_entry(
+                destination, key, weight, lambda: save_entry(weight.matrix, destination, key, weight.device)
+            )
 
     def _load_from_state_dict(
         self,
@@ -307,13 +320,14 @@ class EmbeddingBag(_EmbeddingBase, torch.nn.EmbeddingBag):  # type: ignore[misc]
         self, input: ArrayLike, offsets: torch.Tensor | None = None, per_sample_weights: torch.Tensor | None = None
     ) -> torch.Tensor:
         lookup = self._look_up(input)
+        device = lookup.indices.device  # The whole input may stay on the host.
         return functional.embedding_bag(
             lookup.indices,
             lookup.attach_rows(self.weight),
-            offsets,
+            offsets.to(device) if isinstance(offsets, torch.Tensor) else offsets,
             scale_grad_by_freq=self.scale_grad_by_freq,
             mode=self.mode,
-            per_sample_weights=per_sample_weights,
+            per_sample_weights=None if per_sample_weights is None else per_sample_weights.to(device),
             include_last_offset=self.include_last_offset,
             padding_idx=lookup.padding_index,
         )

@@ -137,6 +137,8 @@ def sum_by_index(terms: torch.Tensor, indices: torch.Tensor, row_count: int) -> 
     """Returns `row_count` rows, each the sum of the rows of `terms` that have its index."""
     if type(terms) is torch.Tensor and terms.is_cpu and terms.dtype == torch.float32 and not terms.requires_grad:
         return torch.from_numpy(sum_rows_by_index(terms.numpy(force=True), indices.numpy(), row_count))
+    if terms.is_cuda:  # There, index_add_() rounds each partial sum to the dtype of `terms`, in a random order.
+        return aten.embedding_dense_backward(terms, indices, row_count, -1, False)  # type: ignore[no-any-return]
     return terms.new_zeros(row_count, terms.shape[1]).index_add_(0, indices, terms)
 
 

@@ -1,7 +1,7 @@
 """Pulling and prefetching, for all kinds of modules."""
 
 import collections
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any, NamedTuple, NoReturn, TypeAlias, TypeVar, cast
 
 import numpy as np
@@ -12,10 +12,13 @@ from chainps._arguments import check_type, convert_ids
 from chainps.client import Client
 from chainps.errors import ArgumentTypeError, InvalidArgumentError, UnsupportedOperationError
 from chainps.future import Future
-from chainps.table import Ids, Rows, Table
+from chainps.table import Ids, Table
+from chainps.torch.device import DeviceIds, DevicePull, deduplicate_ids
 from chainps.torch.job_gate import get_gate
 
-InputIds: TypeAlias = NDArray[np.uint64] | None  # A module's input after `convert_input`. None for a `Dense`.
+InputIds: TypeAlias = NDArray[np.uint64] | DeviceIds | None  # The result of `_convert_input`. None for a `Dense`.
+PrefetchKey: TypeAlias = tuple[int, bytes | DeviceIds | None]
+PulledRows: TypeAlias = dict[Table, Any]  # Arrays, or for `DeviceIds` tensors on their device.
 
 _MAX_PREFETCH_DEPTH = 8
 
@@ -31,13 +34,13 @@ class Selection(NamedTuple):
     """The rows that one forward pass reads."""
 
     ids: Mapping[Table, NDArray[np.int64] | None]
-    row_indices: NDArray[np.intp] | None = None  # For each input id, the index of its row in the pull.
+    row_indices: NDArray[np.intp] | torch.Tensor | None = None  # For each input id, the index of its row in the pull.
 
 
 class _Prefetch(NamedTuple):
-    key: tuple[int, bytes]
+    key: PrefetchKey
     selection: Selection
-    future: Future[dict[Table, Rows]]
+    future: Future[PulledRows] | DevicePull
     forward_count: int  # The module's, when the pull started.
     is_for_current_pass: bool
 
@@ -64,32 +67,36 @@ class ServerModule(torch.nn.Module):
         """Calls `chainps.torch.prefetch` for this module alone."""
         prefetch({self: input})
 
+    def _convert_input(self, input: Ids) -> InputIds:
+        refuse_tracing(input)
+        return None if input is None else convert_ids(input)
+
     def _select_rows(self, ids: InputIds) -> Selection:
         raise NotImplementedError
 
     def _get_write_count(self) -> int:
         raise NotImplementedError
 
-    def _make_key(self, ids: InputIds) -> tuple[int, bytes]:
+    def _make_key(self, ids: InputIds) -> PrefetchKey:
         """A prefetch serves a forward pass with equal ids, unless the program has written to the parameters since."""
         write_count = self._get_write_count() + get_gate(self.client).rollback_count
-        return write_count, b"" if ids is None else ids.tobytes()
+        return write_count, ids.tobytes() if isinstance(ids, np.ndarray) else ids
 
     def _is_prefetched(self, ids: InputIds) -> bool:
         return bool(self._prefetches) and self._make_key(ids) in (entry.key for entry in self._prefetches)
 
-    def _fetch_rows(self, ids: InputIds) -> tuple[Selection, dict[Table, Rows]]:
+    def _fetch_rows(self, ids: InputIds) -> tuple[Selection, PulledRows]:
         if self._prefetches and (entry := self._take_prefetch(self._make_key(ids))):
             return entry.selection, entry.future.result()
         selection = self._select_rows(ids)
-        return selection, self.client.pull(selection.ids)
+        return selection, pull_selections([selection])
 
     def _end_current_pass(self) -> None:
         """Discards the rows that the pass has not used, as after an error. They would lack a later pass's pushes."""
         while self._prefetches and self._prefetches[0].is_for_current_pass:
             self._prefetches.popleft()
 
-    def _take_prefetch(self, key: tuple[int, bytes]) -> _Prefetch | None:
+    def _take_prefetch(self, key: PrefetchKey) -> _Prefetch | None:
         """Returns the oldest match. Discards skipped and expired entries, so that a much later batch cannot match."""
         self._forward_count += 1
         match = next((entry for entry in self._prefetches if entry.key == key), None)
@@ -106,14 +113,14 @@ def prefetch(inputs: Mapping[ServerModule, Ids]) -> None:
 
     Each module's next forward pass with equal ids uses the result, which may lack pushes submitted after this call.
     """
-    start_pull({module: convert_input(input) for module, input in inputs.items()})
+    start_pull({module: module._convert_input(input) for module, input in inputs.items()})
 
 
 def start_pull(inputs: Mapping[ServerModule, InputIds], *, is_for_current_pass: bool = False) -> None:
     """A pull for the current pass is queued first, or using it would discard the prefetches for later passes."""
     while inputs:
-        selections, ids = merge_selections(inputs)
-        future = get_common_client(ids).pull_async(ids)
+        selections = merge_selections(inputs)
+        future = _start_merged_pull(selections.values())
         for module, selection in selections.items():
             enqueue = module._prefetches.appendleft if is_for_current_pass else module._prefetches.append
             enqueue(
@@ -124,21 +131,35 @@ def start_pull(inputs: Mapping[ServerModule, InputIds], *, is_for_current_pass: 
         inputs = {module: inputs[module] for module in inputs if module not in selections}
 
 
-def merge_selections(inputs: Mapping[ServerModule, InputIds]) -> tuple[dict[ServerModule, Selection], dict[Table, Ids]]:
-    """Returns the selections that fit one pull, and its ids. Of modules with tied weights, only the first fits."""
+def merge_selections(inputs: Mapping[ServerModule, InputIds]) -> dict[ServerModule, Selection]:
+    """Returns the selections that fit one pull. Of modules with tied weights, only the first fits."""
+    if device_ids := [ids for ids in inputs.values() if isinstance(ids, DeviceIds)]:
+        deduplicate_ids(device_ids)
     selections = {}
-    ids: dict[Table, Ids] = {}
+    tables: set[Table] = set()
     for module, input_ids in inputs.items():
         selection = module._select_rows(input_ids)
-        if ids.keys().isdisjoint(selection.ids):
+        if tables.isdisjoint(selection.ids):
             selections[module] = selection
-            ids.update(selection.ids)
-    return selections, ids
+            tables.update(selection.ids)
+    return selections
 
 
-def convert_input(input: Ids) -> InputIds:
-    refuse_tracing(input)
-    return None if input is None else convert_ids(input)
+def pull_selections(selections: Collection[Selection]) -> PulledRows:
+    if any(isinstance(selection.row_indices, torch.Tensor) for selection in selections):
+        return _start_merged_pull(selections).result()
+    ids = _merge_ids(selections)
+    return get_common_client(ids).pull(ids)
+
+
+def _start_merged_pull(selections: Collection[Selection]) -> Future[PulledRows] | DevicePull:
+    client = get_common_client(ids := _merge_ids(selections))
+    devices = {t: s.row_indices.device for s in selections if isinstance(s.row_indices, torch.Tensor) for t in s.ids}
+    return DevicePull(client, ids, list(devices), next(iter(devices.values()))) if devices else client.pull_async(ids)
+
+
+def _merge_ids(selections: Collection[Selection]) -> dict[Table, Ids]:
+    return {table: ids for selection in selections for table, ids in selection.ids.items()}
 
 
 def refuse_tracing(input: object) -> None:
@@ -148,14 +169,16 @@ def refuse_tracing(input: object) -> None:
         or torch._C._are_functorch_transforms_active()
         or torch._C._get_dispatch_mode(torch._C._TorchDispatchModeKey.FAKE) is not None
         or isinstance(input, torch.fx.Proxy)
+        or (torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing())
     ):
         raise _make_tracing_error()
 
 
 def _make_tracing_error() -> UnsupportedOperationError:
     return UnsupportedOperationError(
-        "torch.export, torch.fx, torch.jit and torch.func (vmap, grad) cannot capture a pull from the servers; apply "
-        "them to copy.deepcopy(model), whose parameters are local, or only to the layers after the embeddings"
+        "torch.export, torch.fx, torch.jit, torch.func (vmap, grad) and CUDA graphs cannot capture a pull from the "
+        "servers; apply them to copy.deepcopy(model), whose parameters are local, or only to the layers after the "
+        "embeddings"
     )
 
 

@@ -21,6 +21,7 @@ from chainps.errors import (
 )
 from chainps.table import Ids, Table
 from chainps.torch.dense_parameter import DenseParameter
+from chainps.torch.device import copy_updates_to_host
 from chainps.torch.gradient import GradientRows
 from chainps.torch.job_gradients import check_gradient
 from chainps.torch.load_policy import is_keeping_rows
@@ -168,7 +169,8 @@ class Optimizer(torch.optim.Optimizer):
         common_parameters = [parameter for parameter in parameters if parameter.has_common_step]
         is_collective = bool(averaged_parameters or common_parameters)
         marks = mark_step(self.client, [parameter.table for parameter in list_server_parameters(self)])
-        push = functools.partial(self.client.push, {**updates, **marks}, step=step, lr=learning_rates, timeout=timeout)
+        parts = {**copy_updates_to_host(self.client, updates), **marks}
+        push = functools.partial(self.client.push, parts, step=step, lr=learning_rates, timeout=timeout)
         try:
             with _order_ranks(self.client, averaged_parameters), _order_ranks(self.client, common_parameters):
                 try:

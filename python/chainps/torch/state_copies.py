@@ -43,9 +43,9 @@ class _Entry:
         return self._version != previous_version or self._checksum not in (None, previous_checksum)
 
     def _compute_checksum(self) -> int | None:
-        if self._address is None or self.target.data_ptr() != self._address or not self.target.is_cpu:
+        if self._address is None or self.target.data_ptr() != self._address or self.target.is_meta:
             return None  # `entry.data = ...` is no write.
-        return zlib.crc32(self.target.detach().reshape(-1).view(torch.uint8).numpy().data)
+        return zlib.crc32(self.target.detach().reshape(-1).view(torch.uint8).numpy(force=True).data)
 
 
 class StateCopies:

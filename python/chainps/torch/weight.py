@@ -14,6 +14,7 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 from chainps._native import find_distinct_ids
 from chainps.errors import InvalidArgumentError, UnsupportedOperationError
 from chainps.table import Ids, Rows
+from chainps.torch.device import use_on_current_stream
 from chainps.torch.gradient import NO_IDS, GradientRows, ServerGradient, sum_by_index
 from chainps.torch.load_policy import is_keeping_rows, is_loading, is_loading_tied_entries
 from chainps.torch.matrix import ReplacedMatrix, TableMatrix
@@ -181,7 +182,11 @@ class TableWeight(WeightView, ServerParameter):
             self.grad = gradient
 
     def attach_rows(
-        self, ids: NDArray[np.int64], rows: Rows, padding_index: int | None = None, indices: torch.Tensor | None = None
+        self,
+        ids: NDArray[np.int64],
+        rows: Rows | torch.Tensor,
+        padding_index: int | None = None,
+        indices: torch.Tensor | None = None,
     ) -> torch.Tensor:
         """Returns the pulled `rows` of distinct `ids`, or those at `indices`. Their gradient flows to this weight."""
         self.matrix.admit_read()
@@ -222,12 +227,12 @@ class _AttachRows(torch.autograd.Function):
         context: Any,
         weight: TableWeight,
         ids: NDArray[np.int64],
-        rows: Rows,
+        rows: Rows | torch.Tensor,
         padding_index: int | None,
         indices: torch.Tensor | None,
     ) -> torch.Tensor:
         context.lookup = (weight.matrix, ids, padding_index, indices)
-        values = torch.from_numpy(rows).to(weight.device, weight.dtype)
+        values = use_on_current_stream(rows, weight.device).to(weight.dtype)
         return values if indices is None else values.index_select(0, indices)
 
     @staticmethod

@@ -15,15 +15,17 @@ from chainps.torch.sessions import compute_initial_rows
 from chainps.torch.stored_rows import StoredRows, check_free_memory, convert_to_rows
 
 _MAX_MATRIX_BYTES = 1 << 30  # A larger table is saved as StoredRows.
+_MAX_DEVICE_MATRIX_BYTES = 64 << 20  # A larger one stays on the host, because a model's tables may not fit a GPU.
 
 
-def save_entry(matrix: TableMatrix, state: dict[str, Any], key: str) -> None:
+def save_entry(matrix: TableMatrix, state: dict[str, Any], key: str, device: torch.device) -> None:
     job_gate.admit_read(matrix.table)
     matrix.setup.copies.prepare_save()
     if matrix.is_bounded and (byte_count := 4 * matrix.shape[0] * matrix.table.dim) <= _MAX_MATRIX_BYTES:
         check_free_memory(matrix.table, byte_count)
         with torch.inference_mode(False):  # An inference tensor has no version counter.
-            state[key] = torch.from_numpy(matrix.read_rows(range(matrix.shape[0])))
+            rows = torch.from_numpy(matrix.read_rows(range(matrix.shape[0])))
+            state[key] = rows.to(device) if byte_count <= _MAX_DEVICE_MATRIX_BYTES else rows
         matrix.setup.copies.watch_entry(matrix.table.name, key, state[key])
         return
     if matrix.setup.proposal:
