@@ -18,6 +18,8 @@ enum class Atomicity : uint8_t {
 };
 
 struct ClientOptions {
+  static constexpr size_t kMaxThreadCount = 256;
+
   /// Names the worker across restarts. A newer client with the same id supersedes this one. Empty: anonymous.
   std::string worker_id;
   /// The default timeout of every blocking call, Client::connect() included.
@@ -50,6 +52,10 @@ struct ClientOptions {
   uint32_t local_rank = 0;
   /// While incomplete calls hold more than this, a new call waits. One call of any size is always admitted.
   size_t max_pending_bytes = size_t{256} << 20;
+  /// The threads that copy the rows of a call of 4 MiB or more, and likewise those that encrypt, send and receive them.
+  /// They start with the first such call. 0 selects one per core, up to 8. Clients that share `io_thread` also share
+  /// these threads, and ignore the option.
+  size_t thread_count = 0;
   /// The result of another client's get_io_thread(), for the same cluster. Null: the client starts its own thread.
   std::shared_ptr<EventLoopThread> io_thread;
   /// Called every 50 ms by a thread that is blocked in a call. An exception from it ends the call as a timeout would,

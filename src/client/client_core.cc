@@ -34,7 +34,12 @@ std::shared_ptr<ClientCore> ClientCore::connect(const ClusterFile& cluster, Clie
     throw Error(StatusCode::kInvalidArgument, R"(merge_pushes requires atomicity "range", got "push")");
   }
   check_shared_session_options(options);
-  if (!options.io_thread) options.io_thread = std::make_shared<EventLoopThread>(cluster.read_credentials());
+  if (options.thread_count > ClientOptions::kMaxThreadCount) {
+    throw_error(StatusCode::kInvalidArgument, "thread_count must be at most {}, got {}", ClientOptions::kMaxThreadCount,
+                options.thread_count);
+  }
+  if (!options.io_thread)
+    options.io_thread = std::make_shared<EventLoopThread>(cluster.read_credentials(), options.thread_count);
   const SessionOptions session_options{.manager_addresses = cluster.managers,
                                        .worker_name = options.worker_id,
                                        .coalesce = options.coalesce,
@@ -73,7 +78,7 @@ void ClientCore::open_session(const Call& call, const SessionOptions& options) {
   EventLoop& loop = io_thread_.get_loop();
   session_ = segments_
                  ? open_shared_session(loop, options, options_.ranks_per_session, options_.local_rank, complete_open)
-                 : open_own_session(loop, options, complete_open);
+                 : open_own_session(io_thread_.get_transport(), options, complete_open);
 }
 
 std::shared_ptr<const RangeIndex> ClientCore::get_range_index() const {

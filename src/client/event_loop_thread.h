@@ -5,8 +5,8 @@
 #include <memory>
 #include <thread>
 
+#include "base/thread_pool.h"
 #include "net/event_loop.h"
-#include "net/openssl_setup.h"
 
 namespace chainps {
 
@@ -14,16 +14,15 @@ namespace chainps {
 /// child.
 class EventLoopThread {
  public:
-  explicit EventLoopThread(const Credentials& credentials)
-      : loop_(std::make_shared<EventLoop>(
-            Credentials{.secret = credentials.secret, .encryption = credentials.encryption, .is_worker = true})),
-        thread_(std::make_unique<std::thread>([loop = loop_] {
-          loop->run();
-          release_openssl_thread_state();
-        })) {}
+  /// See ClientOptions::thread_count.
+  explicit EventLoopThread(const Credentials& credentials, size_t thread_count = 1);
   ~EventLoopThread();
 
   [[nodiscard]] EventLoop& get_loop() const { return *loop_; }
+  /// The loop as a ThreadedTransport, for sessions.
+  [[nodiscard]] Transport& get_transport() const { return *transport_; }
+  /// For the copies of large calls. Null if they have one thread.
+  [[nodiscard]] ThreadPool* get_pool() const { return pool_.get(); }
   [[nodiscard]] bool is_current_thread() const { return thread_->get_id() == std::this_thread::get_id(); }
   /// True in a forked child, where the thread does not exist.
   [[nodiscard]] bool is_inherited() const { return getpid() != process_id_; }
@@ -31,6 +30,8 @@ class EventLoopThread {
  private:
   pid_t process_id_ = getpid();
   std::shared_ptr<EventLoop> loop_;
+  Transport* transport_ = loop_.get();  // The thread owns it.
+  std::unique_ptr<ThreadPool> pool_;
   std::unique_ptr<std::thread> thread_;
 };
 

@@ -12,12 +12,15 @@ namespace chainps {
 class Connection {
  public:
   Connection(ConnectionId id, ConnectionHandler& handler, Poller& poller, ReceiveArena& arena)
-      : id_(id), handler_(handler), poller_(poller), reader_(arena) {}
+      : id_(id), handler_(&handler), poller_(&poller), reader_(arena) {}
 
   /// Returns false if the poller cannot watch the socket.
   [[nodiscard]] bool attach_channel(Channel channel);
   /// Stops all input and output, even from inside the handler. The result is closed if no channel was attached.
   Socket detach_socket();
+  /// These two move an open connection to another loop, with its unsent bytes and its incomplete frame.
+  void leave_loop() { poller_->remove_descriptor(channel_.socket.get_descriptor()); }
+  [[nodiscard]] bool join_loop(ConnectionHandler& handler, Poller& poller, ReceiveArena& arena);
 
   /// Passes frames to the handler until the socket is drained or about `byte_budget` bytes are read. Returns the
   /// number of bytes read, and throws a ConnectionFailure.
@@ -37,7 +40,8 @@ class Connection {
   [[nodiscard]] bool is_open() const { return channel_.socket.is_open(); }
   [[nodiscard]] size_t get_queued_bytes() const { return queue_.get_byte_count() + channel_.get_unsent_bytes(); }
   [[nodiscard]] PathStatistics get_path_statistics() const { return channel_.socket.get_path_statistics(); }
-  [[nodiscard]] ConnectionHandler& get_handler() const { return handler_; }
+  [[nodiscard]] ConnectionHandler& get_handler() const { return *handler_; }
+  [[nodiscard]] ConnectionId get_id() const { return id_; }
 
  private:
   /// These are both false for a chain link, whose steady traffic needs no control of its ACKs.
@@ -45,8 +49,8 @@ class Connection {
   [[nodiscard]] bool sends_replies() const { return !is_chain_link() && channel_.role == ConnectionRole::kAcceptor; }
 
   ConnectionId id_;
-  ConnectionHandler& handler_;
-  Poller& poller_;
+  ConnectionHandler* handler_;
+  Poller* poller_;
   Channel channel_;
   SendMode send_mode_ = SendMode::kBatched;
   bool is_socket_full_ = false;

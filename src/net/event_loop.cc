@@ -159,6 +159,25 @@ void EventLoop::adopt_channel(Channel channel, ConnectionHandler& handler) {
   });
 }
 
+std::shared_ptr<Connection> EventLoop::release_connection(ConnectionId id) {
+  const auto entry = connections_.find(id);
+  if (entry == connections_.end() || !entry->second->is_open()) return nullptr;
+  std::shared_ptr<Connection> connection = std::move(entry->second);
+  connections_.erase(entry);
+  connection->leave_loop();
+  return connection;
+}
+
+void EventLoop::adopt_connection(const std::shared_ptr<Connection>& connection, ConnectionHandler& handler) {
+  const ConnectionId id = connection->get_id();
+  connections_.emplace(id, connection);
+  schedule_stall_check();
+  if (connection->join_loop(handler, poller_, arena_)) return;
+  post([this, id] {
+    fail_connection(id, ConnectionFailure(CloseReason::kBroken, "epoll cannot watch another socket"));
+  });
+}
+
 EventLoop::WatchId EventLoop::watch_descriptor(int descriptor, std::function<void()> handle_event) {
   const WatchId id{++last_connection_id_};
   if (!poller_.add_descriptor(descriptor, to_underlying(id))) throw_errno("epoll cannot watch another socket");

@@ -40,6 +40,10 @@ class EventLoop final : public Transport {
   void post(std::function<void()> task);
   /// Thread-safe. Takes over a connection that a Listener has accepted.
   void adopt_channel(Channel channel, ConnectionHandler& handler);
+  /// Removes an open connection for adopt_connection(), and otherwise returns null. No handler may be running.
+  std::shared_ptr<Connection> release_connection(ConnectionId id);
+  /// The connection keeps its id, which this loop must not have given to another. It is no chain link.
+  void adopt_connection(const std::shared_ptr<Connection>& connection, ConnectionHandler& handler);
   /// Blocks on DNS, for a caller whose timeout must not include it. Throws kInvalidArgument.
   void resolve_addresses(std::span<const std::string> addresses) {
     connector_.get_names().resolve_addresses(addresses);

@@ -19,7 +19,7 @@ std::span<std::byte> ReceiveArena::prepare_space() {
 }
 
 ReceiveRegions FrameReader::prepare_read() {
-  const std::span space = arena_.prepare_space();
+  const std::span space = arena_->prepare_space();
   std::copy_n(partial_header_.begin(), unparsed_bytes_, space.begin());
   return {partial_frame_.get_bytes().last(missing_bytes_), space.subspan(unparsed_bytes_)};
 }
@@ -34,7 +34,7 @@ Buffer FrameReader::take_frame(size_t max_frame_bytes) {
   if (missing_bytes_ > 0) return {};
   if (!partial_frame_.empty()) return std::exchange(partial_frame_, {});
 
-  const std::byte* unparsed = arena_.get_space().data();
+  const std::byte* unparsed = arena_->get_space().data();
   if (unparsed_bytes_ < sizeof(FrameHeader)) {
     std::copy_n(unparsed, unparsed_bytes_, partial_header_.begin());
     return {};
@@ -50,12 +50,12 @@ Buffer FrameReader::take_frame(size_t max_frame_bytes) {
     return {};
   }
   unparsed_bytes_ -= size;
-  return arena_.claim_bytes(size);
+  return arena_->claim_bytes(size);
 }
 
 void FrameReader::begin_partial_frame(size_t frame_size) {
-  if (const std::span space = arena_.get_space(); frame_size <= space.size()) {
-    partial_frame_ = arena_.claim_bytes(frame_size);
+  if (const std::span space = arena_->get_space(); frame_size <= space.size()) {
+    partial_frame_ = arena_->claim_bytes(frame_size);
   } else {
     partial_frame_ = Buffer::allocate(frame_size);
     std::copy_n(space.data(), unparsed_bytes_, partial_frame_.data());

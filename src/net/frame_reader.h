@@ -27,8 +27,10 @@ class ReceiveArena {
 /// For each read: prepare_read(), finish_read(), then take_frame() until it returns an empty buffer.
 class FrameReader {
  public:
-  explicit FrameReader(ReceiveArena& arena) : arena_(arena) {}
+  explicit FrameReader(ReceiveArena& arena) : arena_(&arena) {}
 
+  /// Call it between reads.
+  void set_arena(ReceiveArena& arena) { arena_ = &arena; }
   ReceiveRegions prepare_read();
   void finish_read(size_t size);
   /// Throws a ConnectionFailure if the next frame has an invalid size. The reader must not be used afterwards.
@@ -37,7 +39,7 @@ class FrameReader {
  private:
   void begin_partial_frame(size_t frame_size);
 
-  ReceiveArena& arena_;
+  ReceiveArena* arena_;
   Buffer partial_frame_;      // Has the size of the whole frame.
   size_t missing_bytes_ = 0;  // Of `partial_frame_`.
   // These bytes are at the start of the arena's free space during a read, and in `partial_header_` between reads.

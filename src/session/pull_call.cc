@@ -60,6 +60,7 @@ Buffer PullCall::build_request(const RowSlice& slice) const {
 
 // A request's tag is its index in the plan.
 void PullCall::send_requests() {
+  if (plan_.pool != nullptr && !bulk_transfer_) bulk_transfer_.emplace(get_router());
   const Router::Batch batch(get_router());
   for (; next_request_ < plan_.requests.size() && requested_bytes_ < kWindowBytes; ++next_request_) {
     const RowSlice& slice = plan_.requests[next_request_];

@@ -2,10 +2,12 @@
 
 #include <boost/container/flat_map.hpp>
 
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/thread_pool.h"
+#include "session/bulk_transfer.h"
 #include "session/range_call.h"
 #include "session/row_partition.h"
 
@@ -23,7 +25,7 @@ struct PullPart {
 struct PullPlanOptions {
   /// See ClientOptions::bfloat16. Without it, rows travel as bfloat16 only if all outputs have that type.
   bool rounds_rows = false;
-  /// Plans the pull, and copies its replies. It must outlive the call.
+  /// For a large pull: plans it, and copies its replies. It must outlive the call.
   ThreadPool* pool = nullptr;
 };
 
@@ -71,7 +73,8 @@ class PullCall final : public RangeCall {
   PullPlan plan_;
   boost::container::flat_map<Arc, FusedRead> fused_reads_;
   size_t next_request_ = 0;
-  size_t requested_bytes_ = 0;    // The values of the unanswered requests.
+  size_t requested_bytes_ = 0;  // The values of the unanswered requests.
+  std::optional<BulkTransfer> bulk_transfer_;
   TaskGroup copies_{plan_.pool};  // They write disjoint rows, and use plan_.
 };
 

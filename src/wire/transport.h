@@ -103,6 +103,9 @@ class Transport {
   /// `row_bytes` is the size of the rows in the request and its reply, or 0 if the reply must not wait for a poll.
   virtual void add_pending_request(size_t /*row_bytes*/) {}
   virtual void remove_pending_request() {}
+  /// Bracket the time for which `connections` carry so many bytes that several threads would gain. These may overlap.
+  virtual void begin_bulk_transfer(std::span<const ConnectionId> /*connections*/) {}
+  virtual void end_bulk_transfer() {}
   [[nodiscard]] virtual size_t get_queued_bytes(ConnectionId connection) const = 0;
   [[nodiscard]] virtual PathStatistics get_path_statistics(ConnectionId /*connection*/) const { return {}; }
   [[nodiscard]] virtual ThreadTimes get_thread_times() const { return {}; }
