@@ -39,6 +39,7 @@ chainps_add_module(metrics chainps_net)
 chainps_add_module(etcd chainps_net)
 chainps_add_module(shared_session chainps_session chainps_net)
 chainps_add_module(client chainps_shared_session)
+chainps_add_module(queue chainps_client)
 chainps_add_module(checkpoint_tools chainps_checkpoint chainps_client)
 chainps_add_module(safetensors chainps_checkpoint_tools)
 chainps_add_module(server chainps_checkpoint_tools chainps_metrics)
@@ -54,7 +55,7 @@ set_source_files_properties(${version_source} PROPERTIES SKIP_UNITY_BUILD_INCLUS
 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
 add_executable(chainps ${cli_sources} ${version_source})
-target_link_libraries(chainps PRIVATE chainps_bench chainps_safetensors chainps_server chainps_cli11)
+target_link_libraries(chainps PRIVATE chainps_bench chainps_queue chainps_safetensors chainps_server chainps_cli11)
 chainps_link_portably(chainps)
 chainps_use_precompiled_headers(chainps chainps_common_headers)
 

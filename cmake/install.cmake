@@ -3,7 +3,7 @@ include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
 add_library(chainps_library STATIC)
-foreach(module base ring wire session os net shared_session client)
+foreach(module base ring wire session os net shared_session client queue)
   target_sources(chainps_library PRIVATE $<TARGET_OBJECTS:chainps_${module}>)
 endforeach()
 set_target_properties(chainps_library PROPERTIES OUTPUT_NAME chainps EXPORT_NAME client LINKER_LANGUAGE CXX)

@@ -15,7 +15,9 @@ namespace chainps {
 namespace {
 
 /// The tables of python/chainps/torch/job_store.py refer to the workers' steps, which an export does not have.
-bool is_exported(const TableSpec& spec) { return !spec.name.starts_with("chainps.job/"); }
+bool is_exported(const TableSpec& spec) {
+  return !spec.name.starts_with("chainps.job/") && !spec.name.starts_with("chainps.queue");
+}
 
 void read_all_rows(const CheckpointDirectory& checkpoint, const RecordSink& sink) {
   for (size_t index = 0; index < checkpoint.get_manifest().ranges.size(); ++index)

@@ -1,0 +1,67 @@
+#include "base/log.h"
+#include "chainps/shard_queue.h"
+#include "queue/shard_finder.h"
+
+namespace chainps {
+
+ShardLease::ShardLease(std::shared_ptr<ShardFinder> finder, std::unique_ptr<HeldLease> lease)
+    : finder_(std::move(finder)),
+      lease_(std::move(lease)),
+      name_(lease_->get_name()),
+      batch_index_(get_start_index()),
+      rotation_time_(std::chrono::steady_clock::now() + lease_->get_store().get_options().lease_timeout) {}
+
+ShardLease::ShardLease(ShardLease&&) noexcept = default;
+
+ShardLease::~ShardLease() {
+  try {
+    if (lease_) release();
+  } catch (const std::exception& error) {
+    write_warning("releasing shard {:?} failed, so its lease will expire: {}", name_, error.what());
+  }
+}
+
+uint64_t ShardLease::get_start_index() const { return lease_->get_shard().position.batch_index; }
+
+bool ShardLease::begin_batch(uint64_t batch_index) {
+  if (std::exchange(batch_index_, batch_index) != batch_index) push_count_ = 0;
+  lease_->renew(batch_index);
+  const auto now = std::chrono::steady_clock::now();
+  if (lease_->get_shard().lease.is_endless != 0 && now >= rotation_time_ && !lease_->has_ended()) {
+    rotation_time_ = now + lease_->get_store().get_options().lease_timeout;
+    // A holder that calls this is alive, even if its shard has no data.
+    if (finder_->has_waiting_shard()) lease_->release(HeldLease::Attempt::kFirst);
+  }
+  return !lease_->has_ended();
+}
+
+void ShardLease::push(std::vector<TablePush> pushes, const PushOptions& options) {
+  const uint64_t offset = (push_count_ + 1) * kOffsetsPerPush;
+  if (offset > get_applied_offset(batch_index_)) {
+    pushes.push_back(make_position_part(batch_index_, offset));
+    lease_->get_store().get_client().push(pushes, options);
+  }
+  ++push_count_;
+}
+
+bool ShardLease::complete() { return lease_->finish(ShardOutcome::kCompleted); }
+
+void ShardLease::release(std::string_view error) {
+  if (error.empty()) {
+    lease_->release(HeldLease::Attempt::kFailedWithoutProgress, "its worker has left the first batch unfinished");
+  } else {
+    lease_->release(HeldLease::Attempt::kFailed, error);
+  }
+}
+
+uint64_t ShardLease::get_applied_offset(uint64_t batch_index) const {
+  const Position& position = lease_->get_shard().position;
+  if (batch_index == position.batch_index) return position.offset;
+  return batch_index < position.batch_index ? UINT64_MAX : 0;
+}
+
+TablePush ShardLease::make_position_part(uint64_t batch_index, uint64_t offset) {
+  return lease_->make_position_part(batch_index, offset);
+}
+
+}  // namespace chainps
