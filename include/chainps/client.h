@@ -54,6 +54,7 @@ enum class WriteKind : uint8_t {
   /// and then dim new ones. A row that has other values by then is left unchanged, which only a later pull shows.
   kReplace,
   kReplaceState,  // The same for the optimizer state.
+  kDelete,        // As for Client::delete_rows(). `values` is empty.
 };
 
 /// One table's part of a push.
@@ -67,6 +68,12 @@ struct TablePush {
   /// Instead of `values`: the bits of bfloat16 values. Such gradients take half the bytes in transit, unless `ids` has
   /// duplicates, whose sums are exact in float32, and ClientOptions::bfloat16 is false.
   std::span<const uint16_t> bfloat16_values = {};
+};
+
+/// One table's part of a deletion.
+struct TableDeletion {
+  Table table;
+  std::span<const uint64_t> ids;  // May contain duplicates, and ids without a row.
 };
 
 struct PushOptions {
@@ -105,13 +112,16 @@ class Client {
   /// Calls close() with a timeout of at most 5 s, and logs its error.
   ~Client();
 
-  /// Idempotent. A different definition under the same name is kConflict.
+  /// Idempotent. A definition that the table of that name has never had is kConflict.
   Table create_table(const TableSpec& spec, Timeout timeout = {});
   /// Like create_table(). The tensor is divided into blocks, which spread over the ranges. A scalar has shape {1}.
   Table create_tensor(const std::string& name, const std::vector<uint64_t>& shape, const Optimizer& optimizer,
                       const Initializer& initializer = {}, Timeout timeout = {});
   Table get_table(const std::string& name, Timeout timeout = {});
   std::vector<Table> list_tables(Timeout timeout = {});
+  /// Each push meets one definition on all ranges, and that of any worker meets the new one if it begins after the call
+  /// returns. Existing handles stay valid, but Table::get_spec() is a snapshot. Repeating the call is safe.
+  Table alter_table(const std::string& name, const TableAlteration& alteration, Timeout timeout = {});
   /// Deletes the table and its rows. After a timeout the drop is complete, in progress or not begun. Calling it again
   /// finishes it, and does not drop a table that another client has created under the name meanwhile.
   void drop_table(const std::string& name, Timeout timeout = {});
@@ -124,7 +134,7 @@ class Client {
   void pull_optimizer_state(const std::vector<TablePull>& pulls, Timeout timeout = {});
 
   // These four begin with sync(), so they reflect every push that was acknowledged to any worker.
-  /// Returns the number of rows that were ever written.
+  /// Returns the number of rows that were written, and not removed since.
   uint64_t count_rows(const Table& table, Timeout timeout = {});
   /// Returns the ids of those rows, in ascending order.
   std::vector<uint64_t> list_ids(const Table& table, Timeout timeout = {});
@@ -150,6 +160,8 @@ class Client {
                       Completion completion = {});
   /// Like assign(), with get_state_dim(spec) values of optimizer state per row. The rows keep their values.
   void assign_optimizer_state(const std::vector<TablePush>& pushes, const PushOptions& options = {});
+  /// A push that removes rows of sparse tables. They then read as their initial values, until a write creates them.
+  void delete_rows(const std::vector<TableDeletion>& deletions, const PushOptions& options = {});
   /// For language bindings: like assign(), but get_last_step() does not change, so no repeat is recognized. After a
   /// timeout it may still be applied, before this client's later pushes.
   void assign_without_step(const std::vector<TablePush>& pushes, Timeout timeout = {});

@@ -23,6 +23,7 @@ from chainps.future import Future
 from chainps.initializers import Constant, Initializer, Normal, Uniform, Zeros
 from chainps.local_cluster import LocalCluster
 from chainps.optimizers import SGD, Adagrad, Adam, Ftrl, Optimizer, RowWiseAdagrad
+from chainps.row_policy import RowPolicy
 from chainps.table import Table
 
 __version__ = _native.VERSION
@@ -49,6 +50,7 @@ __all__ = [
     "Optimizer",
     "PushTimeoutError",
     "ResourceExhaustedError",
+    "RowPolicy",
     "RowWiseAdagrad",
     "SupersededError",
     "Table",

@@ -5,6 +5,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 MAX_DIM: int
+MAX_MIN_PUSH_COUNT: int
 VERSION: str
 
 # The values are C-contiguous, and either float32 or uint16, which holds the bits of bfloat16.
@@ -20,8 +21,37 @@ def sum_rows_by_index(
 class StatusCode:
     name: str
 
+class WeightDecayMode:
+    L2: WeightDecayMode
+    DECOUPLED: WeightDecayMode
+
+class MemoryLimitAction:
+    FAIL: MemoryLimitAction
+    SKIP: MemoryLimitAction
+
+class RowPolicy:
+    ttl_s: float | None
+    max_row_count: int | None
+    min_push_count: int
+    on_memory_limit: MemoryLimitAction
+    def __init__(
+        self, ttl_s: float | None, max_row_count: int | None, min_push_count: int, on_memory_limit: MemoryLimitAction, /
+    ) -> None: ...
+
+class TableAlteration:
+    def __init__(self, optimizer: Optimizer | None, row_policy: RowPolicy | None, /) -> None: ...
+
 class Optimizer:
     learning_rate: float
+    epsilon: float
+    initial_accumulator: float
+    beta1: float
+    beta2: float
+    l1: float
+    l2: float
+    beta: float
+    weight_decay: float
+    weight_decay_mode: WeightDecayMode
     def get_name(self) -> str: ...
     @staticmethod
     def make_sgd(*parameters: float) -> Optimizer: ...
@@ -48,6 +78,7 @@ class TableSpec:
     optimizer: Optimizer
     initializer: Initializer
     tensor_shape: list[int]
+    row_policy: RowPolicy
     def __init__(self, name: str, dim: int, optimizer: Optimizer, initializer: Initializer, /) -> None: ...
     def compute_initial_rows(self, ids: NDArray[np.uint64], /) -> NDArray[np.float32]: ...
     def compute_initial_state(self) -> NDArray[np.float32]: ...
@@ -61,6 +92,7 @@ class Table:
 class WriteKind:
     ASSIGN: WriteKind
     ASSIGN_STATE: WriteKind
+    DELETE: WriteKind
     REPLACE: WriteKind
     REPLACE_STATE: WriteKind
     TRANSFORM: WriteKind
@@ -90,6 +122,7 @@ class Client:
     ) -> Table: ...
     def get_table(self, name: str, timeout: float | None, /) -> Table: ...
     def list_tables(self, timeout: float | None, /) -> list[Table]: ...
+    def alter_table(self, name: str, alteration: TableAlteration, timeout: float | None, /) -> Table: ...
     def drop_table(self, name: str, timeout: float | None, /) -> None: ...
     def pull(self, pulls: Sequence[Pull], timeout: float | None, /) -> None: ...
     def pull_optimizer_state(self, pulls: Sequence[Pull], timeout: float | None, /) -> None: ...

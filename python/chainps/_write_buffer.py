@@ -60,6 +60,8 @@ class _OverlaySession:
                 if kind == WriteKind.TRANSFORM:
                     scales, offsets = np.split(values, 2, axis=1)
                     rows[indices] = scales.astype(np.float64) * rows[indices] + offsets
+                elif kind == WriteKind.DELETE:
+                    rows[indices] = table.get_spec().compute_initial_rows(ids[indices])
                 elif kind not in STATE_KINDS:
                     rows[indices] = values[:, -rows.shape[1] :]  # The expected values of a comparison come first.
             output.flat[:] = rows.ravel()[: output.size]
@@ -73,7 +75,7 @@ class _OverlaySession:
         for table, ids, output in pulls:
             states = output.reshape(ids.size, output.shape[-1])
             for indices, values, kind in self._find_writes(table, ids.ravel()):
-                if kind == WriteKind.ASSIGN:
+                if kind in (WriteKind.ASSIGN, WriteKind.DELETE):
                     states[indices] = table.get_spec().compute_initial_state()
                 elif kind in STATE_KINDS:
                     states[indices] = values[:, -states.shape[1] :]
@@ -81,8 +83,11 @@ class _OverlaySession:
                     states[indices, table.get_spec().dim :] = -0.0
 
     def list_ids(self, table: _native.Table, timeout: float | None) -> NDArray[np.uint64]:
-        written_ids = [write.ids for write in self._writes if write.table.get_id() == table.get_id()]
-        return np.unique(np.concatenate([self._native.list_ids(table, timeout), *written_ids]))
+        ids = self._native.list_ids(table, timeout)
+        for write in self._writes:
+            if write.table.get_id() == table.get_id():
+                ids = np.setdiff1d(ids, write.ids) if write.kind == WriteKind.DELETE else np.union1d(ids, write.ids)
+        return ids
 
     def count_rows(self, table: _native.Table, timeout: float | None) -> int:
         return len(self.list_ids(table, timeout))
@@ -118,7 +123,7 @@ class _BufferingSession(_OverlaySession):
         """Invariant: the servers accept each buffered write, because the job commits it before they see it."""
         table, ids, values, setting = push
         spec, kind = table.get_spec(), setting if isinstance(setting, WriteKind) else default_kind
-        if values.size == 0:
+        if values.size == 0 and (kind != WriteKind.DELETE or ids.size == 0):
             return
         ids, values = _split_rows(table, ids, values)
         if not np.isfinite(values).all():
@@ -146,7 +151,7 @@ class _BufferingSession(_OverlaySession):
 def _split_rows(table: _native.Table, ids: NDArray[np.uint64], values: Rows) -> tuple[NDArray[np.uint64], Rows]:
     """Empty `ids` select a whole tensor, whose last block may end with padding."""
     if ids.size > 0:
-        return ids.ravel(), values.reshape(ids.size, -1)
+        return ids.ravel(), values.reshape(ids.size, values.size // ids.size)
     dim = table.get_spec().dim
     rows = np.pad(values.ravel(), (0, -values.size % dim)).reshape(-1, dim)
     return np.arange(len(rows), dtype=np.uint64), rows

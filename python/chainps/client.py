@@ -30,7 +30,8 @@ from chainps._push_window import PushWindow
 from chainps.errors import ArgumentTypeError, ClosedError, ConflictError, Error, InvalidArgumentError
 from chainps.future import Future
 from chainps.initializers import Initializer, Zeros
-from chainps.optimizers import SGD, Optimizer
+from chainps.optimizers import SGD, Optimizer, convert_optimizer
+from chainps.row_policy import RowPolicy, convert_row_policy
 from chainps.table import Ids, Output, Rows, Table
 
 Updates: TypeAlias = Mapping[Table, tuple[Ids, ArrayLike]]
@@ -153,11 +154,13 @@ class Client:
         optimizer: Optimizer = SGD(),
         initializer: Initializer = Zeros(),
         *,
+        row_policy: RowPolicy = RowPolicy(),
         timeout: float | None = None,
     ) -> Table:
-        """Creates a sparse table, or returns the existing one. Raises ConflictError if its definition differs."""
+        """Creates a sparse table, or returns the existing one. Raises ConflictError if it never had this definition."""
         dim = convert_integer("dim", dim, minimum=1, maximum=_native.MAX_DIM)
         spec = _native.TableSpec(convert_string("name", name), dim, *_convert_rules(optimizer, initializer))
+        spec.row_policy = convert_row_policy(row_policy)
         return Table(self, self._native.create_table(spec, convert_timeout(timeout)))
 
     def create_tensor(
@@ -182,6 +185,25 @@ class Client:
 
     def list_tables(self, *, timeout: float | None = None) -> list[Table]:
         return [Table(self, native) for native in self._native.list_tables(convert_timeout(timeout))]
+
+    def alter_table(
+        self,
+        name: str,
+        *,
+        optimizer: Optimizer | None = None,
+        row_policy: RowPolicy | None = None,
+        timeout: float | None = None,
+    ) -> Table:
+        """Replaces the settings that are given. The optimizer keeps its class and `initial_accumulator_value`.
+
+        Each push meets one definition, and that of any worker meets the new one if it begins after this call returns.
+        After a timeout, call it again.
+        """
+        alteration = _native.TableAlteration(
+            None if optimizer is None else convert_optimizer(optimizer),
+            None if row_policy is None else convert_row_policy(row_policy),
+        )
+        return Table(self, self._native.alter_table(convert_string("name", name), alteration, convert_timeout(timeout)))
 
     def drop_table(self, name: str, *, timeout: float | None = None) -> None:
         """Deletes a table and its rows. After a timeout, call it again to finish."""
@@ -259,7 +281,16 @@ class Client:
 
     def assign(self, updates: Updates, step: int | None = None, *, timeout: float | None = None) -> None:
         """A push of `(ids, values)` that overwrites rows and resets their optimizer state."""
-        pushes = _make_pushes(updates, "values", None)
+        self._assign(_make_pushes(updates, "values", None), step, timeout)
+
+    def delete_rows(
+        self, ids: Mapping[Table, ArrayLike], step: int | None = None, *, timeout: float | None = None
+    ) -> None:
+        """A push that removes rows of sparse tables. They read as their initial values until a write creates them."""
+        _check_table_keys("ids", ids)
+        self._assign([table._make_deletion(table_ids) for table, table_ids in ids.items()], step, timeout)
+
+    def _assign(self, pushes: list["_native.Push"], step: int | None, timeout: float | None) -> None:
         if self._admit_push(pushes, step, timeout, is_assignment=True):
             self._run_push(
                 lambda receipt: self._native.assign(pushes, convert_step(step), convert_timeout(timeout), receipt)
@@ -497,9 +528,9 @@ def _flush_clients_at_child_exit(has_failed: bool) -> None:
 
 
 def _convert_rules(optimizer: Optimizer, initializer: Initializer) -> tuple[_native.Optimizer, _native.Initializer]:
-    check_type("optimizer", optimizer, Optimizer, "an optimizer such as chainps.SGD(lr=0.1)")
+    native_optimizer = convert_optimizer(optimizer)
     check_type("initializer", initializer, Initializer, "an initializer such as chainps.Zeros()")
-    return optimizer._to_native(), initializer._to_native()
+    return native_optimizer, initializer._to_native()
 
 
 def _check_table_keys(parameter: str, mapping: Mapping[Table, Value]) -> None:

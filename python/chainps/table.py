@@ -16,8 +16,10 @@ from chainps._arguments import (
     convert_timeout,
     convert_values,
 )
-from chainps.errors import ArgumentTypeError
+from chainps.errors import ArgumentTypeError, InvalidArgumentError
 from chainps.future import Future
+from chainps.optimizers import Optimizer, describe_optimizer, shorten_float
+from chainps.row_policy import RowPolicy
 
 if TYPE_CHECKING:
     from chainps.client import Client
@@ -47,12 +49,21 @@ class Table:
         self.client = client
         self.name = spec.name
         self.dim = spec.dim
-        self.lr = float(str(np.float32(spec.optimizer.learning_rate)))  # 0.1 instead of 0.10000000149.
+        self.lr = shorten_float(spec.optimizer.learning_rate)
         self.shape = tuple(spec.tensor_shape) or None  # None for a sparse table.
 
     def __repr__(self) -> str:
         size = f"shape={self.shape}" if self.shape else f"dim={self.dim}"
         return f"Table({self.name!r}, {size})"
+
+    @property
+    def optimizer(self) -> Optimizer:
+        """As of when this handle was obtained, like `lr` and `row_policy`. Pushes always meet the latest definition."""
+        return describe_optimizer(self._native.get_spec().optimizer)
+
+    @property
+    def row_policy(self) -> RowPolicy:
+        return RowPolicy._from_native(self._native.get_spec().row_policy)
 
     def pull(self, ids: Ids = None, *, out: Output = None, timeout: float | None = None) -> Rows:
         """Returns `out`, or by default a new array, of shape `ids.shape + (dim,)`."""
@@ -72,12 +83,12 @@ class Table:
         return state
 
     def count_rows(self, *, timeout: float | None = None) -> int:
-        """Returns the number of rows that any worker has written."""
+        """Returns the number of rows that any worker has written, and that were not removed since."""
         self.client._finish_setups(self.name)
         return self.client._native.count_rows(self._native, convert_timeout(timeout))
 
     def list_ids(self, *, timeout: float | None = None) -> NDArray[np.uint64]:
-        """Returns the ids of the rows that any worker has written, in ascending order."""
+        """Returns the ids of those rows, in ascending order."""
         self.client._finish_setups(self.name)
         return self.client._native.list_ids(self._native, convert_timeout(timeout))
 
@@ -99,6 +110,9 @@ class Table:
 
     def assign(self, ids: Ids, values: ArrayLike, *, step: int | None = None, timeout: float | None = None) -> None:
         self.client.assign({self: (ids, values)}, step=step, timeout=timeout)
+
+    def delete_rows(self, ids: ArrayLike, *, step: int | None = None, timeout: float | None = None) -> None:
+        self.client.delete_rows({self: ids}, step=step, timeout=timeout)
 
     def assign_optimizer_state(
         self, ids: ArrayLike, state: ArrayLike, *, step: int | None = None, timeout: float | None = None
@@ -134,6 +148,12 @@ class Table:
         rows = np.empty(shape, np.float32) if out is None else convert_output(f"out of table {self.name!r}", out, shape)
         pull_counts[self.name] += 1
         return self._native, id_array, rows
+
+    def _make_deletion(self, ids: ArrayLike) -> "_native.Push":
+        if self.shape is not None:
+            raise InvalidArgumentError(f"{self.name!r} is a dense tensor, which has no rows to delete")
+        id_array, _ = self._select_rows(ids)
+        return self._native, id_array, np.empty((id_array.size, 0), np.float32), _native.WriteKind.DELETE
 
     def _make_push(self, update: tuple[Ids, ArrayLike], parameter: str, lr: float | None) -> "_native.Push":
         if not isinstance(update, tuple | list) or len(update) != 2:

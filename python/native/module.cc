@@ -260,6 +260,18 @@ void bind_errors(py::module_& module) {
 }
 
 void bind_tables(py::module_& module) {
+  py::enum_<WeightDecayMode>(module, "WeightDecayMode")
+      .value("L2", WeightDecayMode::kL2)
+      .value("DECOUPLED", WeightDecayMode::kDecoupled);
+  py::enum_<MemoryLimitAction>(module, "MemoryLimitAction")
+      .value("FAIL", MemoryLimitAction::kFail)
+      .value("SKIP", MemoryLimitAction::kSkip);
+  py::class_<RowPolicy>(module, "RowPolicy")
+      .def(py::init<std::optional<double>, std::optional<uint64_t>, uint32_t, MemoryLimitAction>())
+      .def_readonly("ttl_s", &RowPolicy::ttl_s)
+      .def_readonly("max_row_count", &RowPolicy::max_row_count)
+      .def_readonly("min_push_count", &RowPolicy::min_push_count)
+      .def_readonly("on_memory_limit", &RowPolicy::on_memory_limit);
   py::class_<Optimizer>(module, "Optimizer")
       .def_static("make_sgd", &Optimizer::make_sgd)
       .def_static("make_adagrad", &Optimizer::make_adagrad)
@@ -267,7 +279,18 @@ void bind_tables(py::module_& module) {
       .def_static("make_adam", &Optimizer::make_adam)
       .def_static("make_ftrl", &Optimizer::make_ftrl)
       .def("get_name", [](const Optimizer& optimizer) { return get_optimizer_name(optimizer.kind); })
-      .def_readonly("learning_rate", &Optimizer::learning_rate);
+      .def_readonly("learning_rate", &Optimizer::learning_rate)
+      .def_readonly("epsilon", &Optimizer::epsilon)
+      .def_readonly("initial_accumulator", &Optimizer::initial_accumulator)
+      .def_readonly("beta1", &Optimizer::beta1)
+      .def_readonly("beta2", &Optimizer::beta2)
+      .def_readonly("l1", &Optimizer::l1)
+      .def_readonly("l2", &Optimizer::l2)
+      .def_readonly("beta", &Optimizer::beta)
+      .def_readwrite("weight_decay", &Optimizer::weight_decay)
+      .def_readwrite("weight_decay_mode", &Optimizer::weight_decay_mode);
+  py::class_<TableAlteration>(module, "TableAlteration")
+      .def(py::init<std::optional<Optimizer>, std::optional<RowPolicy>>());
   py::class_<Initializer>(module, "Initializer")
       .def_static("make_constant", &Initializer::make_constant)
       .def_static("make_uniform", &Initializer::make_uniform)
@@ -278,6 +301,7 @@ void bind_tables(py::module_& module) {
       .def_readonly("dim", &TableSpec::dim)
       .def_readwrite("optimizer", &TableSpec::optimizer)
       .def_readwrite("initializer", &TableSpec::initializer)
+      .def_readwrite("row_policy", &TableSpec::row_policy)
       .def_readonly("tensor_shape", &TableSpec::tensor_shape)
       .def("compute_initial_rows", &compute_initial_rows)
       .def("compute_initial_state", &compute_initial_state)
@@ -289,6 +313,7 @@ void bind_tables(py::module_& module) {
   py::enum_<WriteKind>(module, "WriteKind")
       .value("ASSIGN", WriteKind::kAssign)
       .value("ASSIGN_STATE", WriteKind::kAssignState)
+      .value("DELETE", WriteKind::kDelete)
       .value("REPLACE", WriteKind::kReplace)
       .value("REPLACE_STATE", WriteKind::kReplaceState)
       .value("TRANSFORM", WriteKind::kTransform);
@@ -312,6 +337,7 @@ void bind_client(py::module_& module) {
       .def("create_tensor", &Client::create_tensor, WithoutGil())
       .def("get_table", &Client::get_table, WithoutGil())
       .def("list_tables", &Client::list_tables, WithoutGil())
+      .def("alter_table", &Client::alter_table, WithoutGil())
       .def("drop_table", &Client::drop_table, WithoutGil())
       .def("pull", &call_pull<&Client::pull>)
       .def("pull_optimizer_state", &call_pull<&Client::pull_optimizer_state>)
@@ -344,6 +370,7 @@ PYBIND11_MODULE(_native, module) {
   chainps::disable_openssl_configuration();
   chainps::connect_python_logging();
   module.attr("VERSION") = CHAINPS_VERSION;
+  module.attr("MAX_MIN_PUSH_COUNT") = chainps::kMaxMinPushCount;
   module.attr("MAX_DIM") = chainps::kMaxDim;
   module.def("get_default_memory_limit", &chainps::get_default_memory_limit);
   module.def("find_distinct_ids", &chainps::find_distinct_ids);

@@ -62,6 +62,7 @@ TimePoint WorkloadRun::start_workers(const Workload& workload) {
                                      .cpus = testbed_.get_worker_cpus(),
                                      .is_cluster_local = testbed_.get_local_cluster() != nullptr});
   workers_->start_processes();
+  set_expiry(workload, /*is_enabled=*/true);
   if (shard_.count > 1) wait_for_shards(client_, spec_, shard_);
   const TimePoint start_time = get_current_time() + kStartDelay;
   state_->set_start_time(start_time);
@@ -93,6 +94,8 @@ History WorkloadRun::execute_load(const Workload& workload, bool is_probe) {
     if (!is_probe) progress.print_updates(time_s, injector_->get_records(), monitor_.get_trace());
   }
   injector_->finish();
+  set_expiry(workload, /*is_enabled=*/false);
+  history.expiry_end_s = get_elapsed_s(start_time);
 
   history.errors = injector_->get_errors();
   std::ranges::move(workers_->join_processes(), std::back_inserter(history.errors));
@@ -103,6 +106,14 @@ History WorkloadRun::execute_load(const Workload& workload, bool is_probe) {
   history.trace = monitor_.get_trace();
   history.usage = meter.get_usage();
   return history;
+}
+
+void WorkloadRun::set_expiry(const Workload& workload, bool is_enabled) {
+  for (const TableWorkload& table : workload.tables) {
+    if (table.ttl_s == 0) continue;
+    client_.alter_table(spec_.prefix + table.name,
+                        {.row_policy = is_enabled ? RowPolicy{.ttl_s = table.ttl_s} : RowPolicy{}});
+  }
 }
 
 void WorkloadRun::wait_for_repair() const {

@@ -32,6 +32,8 @@ class WorkloadRun {
   /// Returns the start time.
   TimePoint start_workers(const Workload& workload);
   History execute_load(const Workload& workload, bool is_probe);
+  /// Rows expire only during a load, so that the final check knows which ones must exist.
+  void set_expiry(const Workload& workload, bool is_enabled);
   void wait_for_repair() const;
 
   Testbed& testbed_;

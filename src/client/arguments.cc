@@ -39,6 +39,8 @@ std::span<const uint64_t> select_ids(const TableHandle& table, SectionKind kind,
                                      std::string_view parameter, size_t element_count) {
   const TableSpec& spec = table.record.spec;
   const bool is_tensor = !spec.tensor_shape.empty();
+  if (is_tensor && kind == SectionKind::kDelete)
+    throw_error(kInvalid, "{:?} is a dense tensor, which has no rows to delete", spec.name);
   const bool needs_ids = is_optimizer_state(kind) || is_conditional(kind) || kind == SectionKind::kTransform;
   if (is_tensor && ids.empty() && !needs_ids) {
     if (element_count == count_elements(spec.tensor_shape)) return get_block_ids(table);
@@ -68,6 +70,7 @@ size_t count_values(const TableHandle& table, std::string_view parameter, size_t
 SectionKind select_section_kind(WriteKind kind, SectionKind default_kind) {
   if (kind == WriteKind::kDefault) return default_kind;
   if (kind == WriteKind::kAssignState) return SectionKind::kAssignState;
+  if (kind == WriteKind::kDelete) return SectionKind::kDelete;
   if (kind == WriteKind::kReplace) return SectionKind::kReplace;
   if (kind == WriteKind::kReplaceState) return SectionKind::kReplaceState;
   return kind == WriteKind::kAssign ? SectionKind::kAssign : SectionKind::kTransform;
@@ -110,8 +113,7 @@ std::vector<PushPart> make_push_parts(ClusterId cluster_id, const std::vector<Ta
   parts.reserve(pushes.size());
   for (const TablePush& push : pushes) {
     const TableHandle& table = get_handle(cluster_id, push.table);
-    const float learning_rate = push.learning_rate.value_or(table.record.spec.optimizer.learning_rate);
-    throw_if_error(validate_learning_rate(learning_rate));
+    throw_if_error(validate_learning_rate(push.learning_rate.value_or(0)));
     const SectionKind part_kind = select_section_kind(push.kind, kind);
     const size_t element_count = count_values(table, "values", push.values.size(), push.bfloat16_values.size());
     const auto ids = select_ids(table, part_kind, push.ids, "values", element_count);
@@ -119,7 +121,7 @@ std::vector<PushPart> make_push_parts(ClusterId cluster_id, const std::vector<Ta
                      ids,
                      push.values,
                      part_kind,
-                     learning_rate,
+                     push.learning_rate,
                      {reinterpret_cast<const Bfloat16*>(push.bfloat16_values.data()), push.bfloat16_values.size()}});
   }
 

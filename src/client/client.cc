@@ -36,9 +36,9 @@ void run_command(ClientCore& core, std::string_view call_name, const Deadline& d
 }
 
 std::vector<Table> request_tables(ClientCore& core, std::string_view call_name, TableAction action,
-                                  const TableSpec& spec, Timeout timeout) {
+                                  const TableSpec& spec, Timeout timeout, const TableAlteration& alteration = {}) {
   std::vector<TableRecord> records;
-  run_command(core, call_name, core.begin_blocking_call(timeout), TablesCommand{action, spec, &records});
+  run_command(core, call_name, core.begin_blocking_call(timeout), TablesCommand{action, spec, &records, alteration});
   std::vector<Table> tables;
   tables.reserve(records.size());
   for (const TableRecord& record : records) tables.push_back(make_table(core.get_cluster_id(), record));
@@ -202,6 +202,10 @@ std::vector<Table> Client::list_tables(Timeout timeout) {
   return request_tables(*core_, "list_tables", TableAction::kList, {}, timeout);
 }
 
+Table Client::alter_table(const std::string& name, const TableAlteration& alteration, Timeout timeout) {
+  return request_tables(*core_, "alter_table", TableAction::kAlter, {.name = name}, timeout, alteration).at(0);
+}
+
 void Client::drop_table(const std::string& name, Timeout timeout) {
   request_tables(*core_, "drop_table", TableAction::kDrop, {.name = name}, timeout);
 }
@@ -278,6 +282,13 @@ Future Client::assign_async(const std::vector<TablePush>& pushes, const PushOpti
 void Client::assign_optimizer_state(const std::vector<TablePush>& pushes, const PushOptions& options) {
   const Deadline deadline = core_->begin_blocking_call(options.timeout);
   core_->await_call(start_push(*core_, pushes, SectionKind::kAssignState, options, deadline), deadline);
+}
+
+void Client::delete_rows(const std::vector<TableDeletion>& deletions, const PushOptions& options) {
+  std::vector<TablePush> pushes;
+  pushes.reserve(deletions.size());
+  for (const auto& [table, ids] : deletions) pushes.push_back({.table = table, .ids = ids, .kind = WriteKind::kDelete});
+  assign(pushes, options);
 }
 
 void Client::assign_without_step(const std::vector<TablePush>& pushes, Timeout timeout) {

@@ -51,7 +51,7 @@ struct CommandStarter {
       *output = records;
       completion(status);
     };
-    call->id = session.request_tables(command.action, command.spec, store_records);
+    call->id = session.request_tables(command.action, command.spec, store_records, command.alteration);
   }
 
   void operator()(CountRowsCommand command) const {

@@ -69,6 +69,7 @@ struct TablesCommand {
   TableAction action;
   TableSpec spec;
   std::vector<TableRecord>* records;
+  TableAlteration alteration;
 };
 
 struct CountRowsCommand {

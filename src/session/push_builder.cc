@@ -140,7 +140,7 @@ uint64_t hash_part_settings(std::span<const PushPart> parts) {
   uint64_t hash = 0;
   for (const PushPart& part : parts) {
     const uint32_t fields[] = {to_underlying(part.table->id), to_underlying(part.kind),
-                               std::bit_cast<uint32_t>(part.learning_rate.value_or(0))};
+                               std::bit_cast<uint32_t>(part.learning_rate.value_or(-1))};
     hash = hash_bytes(std::as_bytes(std::span(fields)), hash);
   }
   return hash;

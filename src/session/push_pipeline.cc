@@ -148,6 +148,7 @@ void PushPipeline::send_push(Push& push) {
   push.sequence = ++last_sequence_;
   if (push.keeps_last_step) push.step = router_.get_commit().step;
   renumber_misaligned_fragments(router_.get_routes(), push.fragments);
+  for (const Buffer& fragment : push.fragments) router_.get_tables().update_fragment(fragment);
   // Only a head that receives a fragment directly can merge it.
   std::optional<Router::Batch> batch;
   if (atomicity_ == Atomicity::kPush) batch.emplace(router_);

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <functional>
-#include <map>
 
 #include "chainps/client_options.h"
+#include "session/known_tables.h"
 #include "session/map_fetcher.h"
 #include "session/request_table.h"
 #include "session/route_table.h"
@@ -60,7 +60,8 @@ class Router final : private ConnectionHandler {
   /// Every later transmission of a kStage, kPull or kCommit request carries `commit`.
   void set_commit(const Commit& commit) { commit_ = commit; }
   /// Lets the router create `table` on the ranges that lack it. Call it before a request names the table.
-  void add_table(const TableRecord& table) { tables_.try_emplace(table.id, table); }
+  void add_table(const TableRecord& table) { tables_.add_table(table); }
+  [[nodiscard]] const KnownTables& get_tables() const { return tables_; }
   /// Ignores a map that is not newer.
   void update_map(const ClusterMap& map);
   void schedule_map_poll() { map_fetcher_.schedule_poll(); }
@@ -115,6 +116,7 @@ class Router final : private ConnectionHandler {
   void complete_request(PendingRequest& request, const Buffer& frame);
   void fail_request(PendingRequest& request, Status status, std::span<const std::byte> body = {});
   [[nodiscard]] Status describe_missing_table(TableId table) const;
+  void adopt_definition(PendingRequest& request, const TableRecord& table);
   void create_missing_tables(PendingRequest& request, const std::vector<TableId>& tables);
 
   Transport& transport_;
@@ -130,7 +132,7 @@ class Router final : private ConnectionHandler {
   RouteTable routes_;
   MapFetcher map_fetcher_;
   RequestTable requests_;
-  std::map<TableId, TableRecord> tables_;
+  KnownTables tables_;
   Commit commit_;
   Duration smoothed_latency_{};
   Duration push_clock_offset_{};

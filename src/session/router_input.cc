@@ -146,6 +146,9 @@ bool Router::handle_refusal(ConnectionId connection, PendingRequest& request, co
     case ReplyCode::kUnknownTable:
       return dispatch_body<std::vector<TableId>>(
           body, [&](const std::vector<TableId>& tables) { create_missing_tables(request, tables); });
+    case ReplyCode::kAlteredTable:
+      return request.operation == Operation::kStage &&
+             dispatch_body<TableRecord>(body, [&](const TableRecord& table) { adopt_definition(request, table); });
     case ReplyCode::kDroppedTable:
       return dispatch_body<TableId>(body, [&](TableId table) { fail_request(request, describe_missing_table(table)); });
     case ReplyCode::kInvalidRequest:
@@ -191,24 +194,36 @@ void Router::fail_request(PendingRequest& request, Status status, std::span<cons
 }
 
 Status Router::describe_missing_table(TableId table) const {
-  const auto position = tables_.find(table);
-  return position == tables_.end()
-             ? make_status(StatusCode::kNotFound, "table id {} is unknown", to_underlying(table))
-             : make_status(StatusCode::kNotFound, "table {:?} was dropped", position->second.spec.name);
+  const TableRecord* record = tables_.find_table(table);
+  return record == nullptr ? make_status(StatusCode::kNotFound, "table id {} is unknown", to_underlying(table))
+                           : make_status(StatusCode::kNotFound, "table {:?} was dropped", record->spec.name);
+}
+
+// Invariant: one push meets one definition. Other ranges may have staged their fragments under the earlier one, so
+// kConflict makes the push start a recovery, which either finds it complete or drops it all to be sent again.
+void Router::adopt_definition(PendingRequest& request, const TableRecord& table) {
+  record_probe("definition_adopted");
+  tables_.add_table(table);
+  const bool is_atomic = (get_header<RequestHeader>(request.frame).flags & kApplyOnArrival) == 0;
+  if (is_atomic && !is_bug_seeded("push_mixes_definitions"))
+    return fail_request(request, {StatusCode::kConflict, "the table has a later definition"});
+  request.frame = Buffer::copy_from(request.frame.get_bytes());  // The transport may still hold it.
+  tables_.update_fragment(request.frame);
+  if (request.is_in_flight()) transmit_request(request);
 }
 
 void Router::create_missing_tables(PendingRequest& request, const std::vector<TableId>& tables) {
   const RequestHeader header{.operation = Operation::kCreateTable, .arc = request.arc};
   for (const TableId& table : tables) {
-    const auto position = tables_.find(table);
-    if (position == tables_.end()) return fail_request(request, describe_missing_table(table));
+    const TableRecord* record = tables_.find_table(table);
+    if (record == nullptr) return fail_request(request, describe_missing_table(table));
     // The request is resent once, after the last creation. If that overtakes another, the range names the table again.
     const bool is_last = &table == &tables.back();
     if (is_last) {
       request.state = RequestState::kAwaitingTables;
       request.deadline = TimePoint::max();
     }
-    table_creator_.send_request(encode_frame(header, position->second), is_last ? request.id : 0);
+    table_creator_.send_request(encode_frame(header, *record), is_last ? request.id : 0);
   }
 }
 

@@ -20,7 +20,8 @@ Session::Session(Transport& transport, SessionOptions options, Completion open_c
   start_call(std::move(open_completion), [this](CallId call) { request_owner(call); });
 }
 
-CallId Session::request_tables(TableAction action, const TableSpec& spec, TablesCompletion completion) {
+CallId Session::request_tables(TableAction action, const TableSpec& spec, TablesCompletion completion,
+                               const TableAlteration& alteration) {
   const auto tables = std::make_shared<std::vector<TableRecord>>();
   const auto complete = [tables, completion = std::move(completion)](const Status& status) {
     completion(status, *tables);
@@ -32,6 +33,7 @@ CallId Session::request_tables(TableAction action, const TableSpec& spec, Tables
       return drop_table(call, TableRecord(drop->second));
 
     const TableRequest request{.action = action == TableAction::kList ? action : TableAction::kGet, .spec = spec};
+    if (action == TableAction::kAlter) return alter_table(call, request, alteration, tables);
     call_catalog(call, request, [this, call, action, spec, tables](const TableResponse& response) {
       const bool exists = !response.tables.empty();
       if (action == TableAction::kDrop && exists) return drop_table(call, response.tables.front());
@@ -254,7 +256,7 @@ void Session::compact_records(CallId call) {
 void Session::call_catalog(CallId call, TableRequest request, std::function<void(TableResponse)> handler) {
   request.cluster_id = get_cluster_id();
   request.restore_generation = router_->get_routes().get_map().origin.restore_generation;
-  calls_.at(call).changes_catalog = request.action == TableAction::kCreate || request.action == TableAction::kDrop;
+  calls_.at(call).changes_catalog = request.action != TableAction::kGet && request.action != TableAction::kList;
   call_manager<TableResponse>(call, request, std::move(handler));
 }
 
@@ -265,6 +267,33 @@ void Session::return_tables(CallId call, const TableResponse& response, std::vec
     unfinished_drops_.erase(table.spec.name);  // The caller's next drop is about a table that it has seen since.
   }
   finish_call(call, response.status);
+}
+
+// Each kAlter is a compare-and-swap on the table's version, so a late copy changes nothing, and two callers that set
+// different fields both succeed.
+//
+// Invariant: a range has no version that the catalog lacks. If this process dies after the catalog has recorded one,
+// the managers send it to the ranges.
+void Session::alter_table(CallId call, const TableRequest& request, const TableAlteration& alteration,
+                          const std::shared_ptr<std::vector<TableRecord>>& tables) {
+  call_catalog(call, request, [=, this](const TableResponse& response) {
+    if (!response.status.is_ok() || response.tables.empty()) return finish_call(call, response.status);
+    const TableRecord& table = response.tables.front();
+    TableSpec spec = table.spec;
+    spec.optimizer = alteration.optimizer.value_or(spec.optimizer);
+    spec.row_policy = alteration.row_policy.value_or(spec.row_policy);
+    const bool is_recorded =
+        request.action == TableAction::kAlter && table.get_spec(request.version + 1) == request.spec;
+    if (!is_recorded && spec != table.spec) {
+      const TableRequest swap{
+          .action = TableAction::kAlter, .spec = spec, .table = table.id, .version = table.get_version()};
+      return alter_table(call, swap, alteration, tables);
+    }
+    add_table(table);
+    *tables = {table};
+    call_ranges<BatchCall>(call, {},
+                           std::vector{encode_frame(RequestHeader{.operation = Operation::kCreateTable}, table)});
+  });
 }
 
 // Invariant: no range drops a table that the catalog still lists, or a creation could return that table. If this

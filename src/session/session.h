@@ -52,8 +52,9 @@ class Session {
   [[nodiscard]] const ClientCounters& get_counters() const { return router_->get_counters(); }
   [[nodiscard]] const ManagerCaller& get_managers() const { return managers_; }
 
-  /// Creates, gets, lists or drops tables. The resulting tables may be used in pulls and pushes.
-  CallId request_tables(TableAction action, const TableSpec& spec, TablesCompletion completion);
+  /// Creates, gets, lists, alters or drops tables. The resulting tables may be used in pulls and pushes.
+  CallId request_tables(TableAction action, const TableSpec& spec, TablesCompletion completion,
+                        const TableAlteration& alteration = {});
   /// Allows the use of a table that was obtained elsewhere.
   void add_table(const TableRecord& table) { router_->add_table(table); }
 
@@ -104,6 +105,9 @@ class Session {
   void compact_records(CallId call);
   void call_catalog(CallId call, TableRequest request, std::function<void(TableResponse)> handler);
   void return_tables(CallId call, const TableResponse& response, std::vector<TableRecord>& tables);
+  /// `request` is a kGet, or a kAlter that an earlier response has determined.
+  void alter_table(CallId call, const TableRequest& request, const TableAlteration& alteration,
+                   const std::shared_ptr<std::vector<TableRecord>>& tables);
   void drop_table(CallId call, const TableRecord& table);
 
   CallId start_call(Completion completion, const Continuation& first_step);
