@@ -45,6 +45,7 @@ chainps_add_module(safetensors chainps_checkpoint_tools)
 chainps_add_module(server chainps_checkpoint_tools chainps_metrics)
 chainps_add_module(manager chainps_etcd chainps_membership chainps_checkpoint_tools chainps_metrics)
 chainps_add_module(launcher chainps_manager)
+chainps_add_module(run chainps_launcher)
 chainps_add_module(bench chainps_launcher)
 
 set(version_source ${PROJECT_BINARY_DIR}/version.cc)
@@ -55,7 +56,7 @@ set_source_files_properties(${version_source} PROPERTIES SKIP_UNITY_BUILD_INCLUS
 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
 add_executable(chainps ${cli_sources} ${version_source})
-target_link_libraries(chainps PRIVATE chainps_bench chainps_queue chainps_safetensors chainps_server chainps_cli11)
+target_link_libraries(chainps PRIVATE chainps_bench chainps_run chainps_queue chainps_safetensors chainps_server chainps_cli11)
 chainps_link_portably(chainps)
 chainps_use_precompiled_headers(chainps chainps_common_headers)
 

@@ -10,6 +10,7 @@ void add_up_commands(CLI::App& app);
 void add_local_commands(CLI::App& app);
 void add_init_command(CLI::App& app);
 void add_node_commands(CLI::App& app);
+void add_run_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_stop_command(CLI::App& app);
 void add_resize_commands(CLI::App& app);

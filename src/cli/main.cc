@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/text.h"
 #include "cli/commands.h"
+#include "cli/environment_options.h"
 #include "cli/version.h"
 #include "net/openssl_setup.h"
 #include "os/path_checks.h"
@@ -58,6 +59,7 @@ int run_command_line(int argc, char** argv) {
   add_local_commands(app);
   add_init_command(app);
   add_node_commands(app);
+  add_run_command(app);
   add_status_command(app);
   add_stop_command(app);
   add_resize_commands(app);
@@ -69,9 +71,12 @@ int run_command_line(int argc, char** argv) {
   add_table_commands(app);
   add_bench_command(app);
   add_value_checks(app);
+  std::vector<std::string> variables;
   try {
     apply_log_level_variable();
-    app.parse(argc, argv);
+    std::vector<std::string> arguments(argv + 1, argv + argc);
+    variables = add_environment_options(app, arguments);
+    app.parse(std::vector(arguments.rbegin(), arguments.rend()));
     // Checked here because CLI11's own check would not name a misspelt subcommand.
     if (app.get_subcommands().empty()) throw CLI::RequiredError("a subcommand (see --help)");
     return EXIT_SUCCESS;
@@ -80,7 +85,9 @@ int run_command_line(int argc, char** argv) {
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
-    return report_error(error, kUsageExitCode);
+    if (variables.empty()) return report_error(error, kUsageExitCode);
+    const std::string message = fmt::format("{} (with options from {})", error.what(), fmt::join(variables, ", "));
+    return report_error(std::runtime_error(message), kUsageExitCode);
   } catch (const std::exception& error) {
     return report_error(error, EXIT_FAILURE);
   }

@@ -13,6 +13,7 @@ namespace {
 struct StatusArguments {
   bool is_json = false;
   bool is_watching = false;
+  bool waits_for_health = false;
 };
 
 std::string fetch_status_output(const ClusterArguments& cluster, bool is_json) {
@@ -37,12 +38,31 @@ void watch_status(const ClusterArguments& cluster, bool is_json) {
   }
 }
 
+/// Like `healthy` in the output, it does not wait for a balanced ring.
+void wait_for_health(const ClusterArguments& cluster, bool is_json, bool has_timeout) {
+  const TimePoint deadline = has_timeout ? TimePoint::clock::now() + cluster.timeout : TimePoint::max();
+  for (;; std::this_thread::sleep_for(200ms)) {
+    const bool is_last = TimePoint::clock::now() >= deadline;
+    try {
+      const StatusReport report = fetch_status_report(cluster.cluster_file, 2s);
+      if (!report.response.is_healthy && !is_last) continue;
+      fmt::print("{}", is_json ? format_status_json(report) : format_status_text(report));
+      if (report.response.is_healthy) return;
+      throw_error(StatusCode::kTimeout, "the cluster is not healthy after --timeout {} s", cluster.timeout / 1s);
+    } catch (const Error& error) {
+      if (error.get_code() != StatusCode::kTimeout || is_last) throw;
+    }
+  }
+}
+
 }  // namespace
 
 void add_status_command(CLI::App& app) {
   const auto arguments = std::make_shared<StatusArguments>();
-  const auto print_status = [arguments](const ClusterArguments& cluster) {
-    if (arguments->is_watching) {
+  const auto print_status = [arguments, &app](const ClusterArguments& cluster) {
+    if (arguments->waits_for_health) {
+      wait_for_health(cluster, arguments->is_json, app.get_subcommand("status")->count("--timeout") > 0);
+    } else if (arguments->is_watching) {
       watch_status(cluster, arguments->is_json);
     } else {
       fmt::print("{}", fetch_status_output(cluster, arguments->is_json));
@@ -51,6 +71,10 @@ void add_status_command(CLI::App& app) {
   CLI::App& command = add_cluster_command(app, "status", "Show a cluster's health, servers and ranges", print_status);
   command.add_flag("--json", arguments->is_json, "Print JSON, with every range");
   command.add_flag("--watch", arguments->is_watching, "Refresh every second");
+  command
+      .add_flag("--wait", arguments->waits_for_health,
+                "Wait until it is healthy, for at most --timeout if that is given")
+      ->excludes("--watch");
 }
 
 }  // namespace chainps

@@ -1,7 +1,5 @@
 #include "launcher/readiness.h"
 
-#include <fstream>
-
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
@@ -31,16 +29,10 @@ Status check_etcd_voters(const ClusterFile& cluster) try {
   return error.get_status();
 }
 
-/// Returns the bytes that the servers have read from files, which excludes their sockets.
-uint64_t count_file_read_bytes(const std::vector<LocalNode>& nodes) {
+uint64_t count_server_read_bytes(const std::vector<LocalNode>& nodes) {
   uint64_t total_bytes = 0;
-  for (const LocalNode& node : nodes) {
-    if (node.role != NodeRole::kServer) continue;
-    std::string first_key;  // "rchar:"
-    uint64_t byte_count = 0;
-    std::ifstream(fmt::format("/proc/{}/io", node.process.pid)) >> first_key >> byte_count;
-    total_bytes += byte_count;
-  }
+  for (const LocalNode& node : nodes)
+    total_bytes += node.role == NodeRole::kServer ? count_file_read_bytes(node.process) : 0;
   return total_bytes;
 }
 
@@ -113,11 +105,8 @@ void StartMonitor::check_nodes() const {
   for (const LocalNode& node : nodes) {
     if (node.process == ProcessId{} || is_running(node.process)) continue;
     const std::filesystem::path path = get_log_path(data_directory, node);
-    std::ifstream log(path);
-    std::string last_line = "no output";
-    for (std::string line; std::getline(log, line);) last_line = line;
     throw_error(StatusCode::kUnavailable, "{} exited during start-up; '{}' ends with: {}", node.name, path.string(),
-                last_line);
+                read_last_line(path));
   }
 }
 
@@ -132,7 +121,7 @@ void StartMonitor::wait_until_serving() {
   uint64_t lack_read_unit_count = 0;
   TimePoint lack_time = TimePoint::clock::now();  // Since when files are missing, and the servers have read no others.
   const auto check_cluster = [&] {
-    if (!is_restoring) read_bytes = count_file_read_bytes(nodes);  // A load that fails reads its files again.
+    if (!is_restoring) read_bytes = count_server_read_bytes(nodes);  // A load that fails reads its files again.
     const TimePoint previous_lack_time = std::exchange(lack_time, TimePoint::clock::now());
     if (Status status = check_etcd_voters(cluster); !status.is_ok()) return status;
     StatusResponse response;

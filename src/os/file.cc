@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cstdlib>
+#include <fstream>
 
 #include "base/error.h"
 #include "base/units.h"
@@ -44,6 +45,13 @@ std::string read_file(const std::filesystem::path& path) {
     content.append(chunk.data(), size);
   }
   return content;
+}
+
+std::string read_last_line(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  std::string last_line = "no output";
+  for (std::string line; std::getline(file, line);) last_line = line;
+  return last_line;
 }
 
 Buffer read_file_bytes(const std::filesystem::path& path) {

@@ -52,6 +52,8 @@ inline constexpr std::string_view kTemporaryFileExtension = ".chainps-tmp";
 /// open(2) with O_CLOEXEC.
 FileDescriptor open_file(const std::filesystem::path& path, int flags, mode_t mode = kPublicFileMode);
 std::string read_file(const std::filesystem::path& path);
+/// Of a log. Returns "no output" if that is empty or missing.
+std::string read_last_line(const std::filesystem::path& path);
 Buffer read_file_bytes(const std::filesystem::path& path);
 /// Returns fewer than `byte_count` bytes only at the end of the file.
 Buffer read_file_range(const FileDescriptor& file, const std::filesystem::path& path, uint64_t offset,

@@ -45,6 +45,8 @@ std::string read_process_output(const std::vector<std::string>& arguments);
 /// True for a paused process too; false once the process has exited and its sockets are closed. Throws if it cannot
 /// tell.
 [[nodiscard]] bool is_running(ProcessId process);
+/// Returns the bytes that `process` has read from files, which excludes its sockets, or 0 if it has exited.
+[[nodiscard]] uint64_t count_file_read_bytes(ProcessId process);
 /// Does nothing if `process` has exited.
 void send_signal(ProcessId process, int signal_number);
 /// `leader` must come from spawn_process(), which gives each process a group of its own.

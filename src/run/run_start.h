@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+
+#include "os/file.h"
+#include "run/run_options.h"
+#include "run/task_board.h"
+#include "wire/admin_messages.h"
+
+namespace chainps {
+
+/// Copies etcd's checkpoint catalog to the run directory if it differs from `saved_record`, which it then replaces.
+/// Each attempt has a new etcd, because its hosts may differ.
+void save_catalog(const RunOptions& options, const ClusterFile& cluster, std::string& saved_record);
+
+/// What rank 0 does to start an attempt. The methods block and throw Error. Call them in this order.
+class RunStart {
+ public:
+  /// Locks the run directory. `pause` separates two polls, and throws if the start must end.
+  RunStart(const RunOptions& options, TaskBoard& board, std::function<void()> pause);
+
+  /// Waits for all tasks, and writes the cluster file.
+  RunPlan configure_cluster();
+  void store_catalog() const;
+  /// Invariant: no worker starts on another model than the one that the last attempt left, or, if the options allow
+  /// that, its latest checkpoint. An empty model at step 0 would silently discard the run.
+  void wait_for_model();
+
+ private:
+  /// Of the run directory.
+  struct RunRecord {
+    ClusterId cluster_id{};  // The last on which workers have started, or 0.
+  };
+
+  void wait_for_tasks() const;
+  /// Returns the sum of TaskRecord::read_bytes. Throws if a task has failed.
+  uint64_t check_tasks() const;  // NOLINT(modernize-use-nodiscard)
+  /// Returns kDataLoss once it is known that the servers lack the model.
+  [[nodiscard]] Status check_model(const StatusResponse& status) const;
+  [[nodiscard]] Status wait_until_serving(StatusResponse& status) const;
+  /// Returns the checkpoint that replaces a lost model, or an empty string if no worker has used that. Throws kDataLoss
+  /// with `reason` unless the run may continue from it.
+  [[nodiscard]] std::string choose_checkpoint(const std::string& reason) const;
+  void write_record() const;
+
+  const RunOptions& options_;
+  TaskBoard& board_;
+  std::function<void()> pause_;
+  FileDescriptor lock_;
+  RunRecord record_;
+  ClusterFile cluster_;
+};
+
+}  // namespace chainps
