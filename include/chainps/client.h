@@ -151,6 +151,7 @@ class Client {
 
   /// Applies one optimizer step to each row, exactly once and atomically across tables and ranges. Returns when the
   /// push is acknowledged. Each table may appear once. The limit is 256 MiB of distinct ids and their values.
+  /// With ClientOptions::max_pending_steps it returns once the push is submitted, and a later call throws its error.
   void push(const std::vector<TablePush>& pushes, const PushOptions& options = {});
   /// Pushes are applied and acknowledged in step order.
   Future push_async(const std::vector<TablePush>& pushes, const PushOptions& options = {}, Completion completion = {});
@@ -191,7 +192,7 @@ class Client {
   /// acknowledged push is lost. Idempotent.
   void close(Timeout timeout = {});
 
-  /// Returns the last acknowledged step, and 0 for a new worker id.
+  /// Returns the last acknowledged step, and 0 for a new worker id. With max_pending_steps, pending steps count too.
   [[nodiscard]] uint64_t get_last_step() const;
   /// Leaves a gap in the steps: a later push without a step receives at least `step`.
   void set_min_default_step(uint64_t step);

@@ -50,6 +50,11 @@ struct ClientOptions {
   uint32_t ranks_per_session = 1;
   /// This client's index among those. Rank 0 runs the session, so its close() waits for the others.
   uint32_t local_rank = 0;
+  /// If positive, push() returns before its acknowledgement, and waits only while this many pushes are pending.
+  /// Together with pull_async() as many steps ahead, that hides round trips, pauses and failovers. It is off because
+  /// rows are then stale, and a crash of the worker drops its pending steps. Turn it on if the worker resumes after
+  /// get_last_step() and the model tolerates that. See docs/pending-steps.md and journal/pending-steps.md.
+  uint32_t max_pending_steps = 0;
   /// While incomplete calls hold more than this, a new call waits. One call of any size is always admitted.
   size_t max_pending_bytes = size_t{256} << 20;
   /// The threads that copy the rows of a call of 4 MiB or more, and likewise those that encrypt, send and receive them.

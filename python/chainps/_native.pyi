@@ -114,7 +114,13 @@ class WorkerProgress:
 class Client:
     @staticmethod
     def connect(
-        cluster_file: bytes, worker_id: str, timeout: float | None, max_pending_bytes: int, bfloat16: bool, /
+        cluster_file: bytes,
+        worker_id: str,
+        timeout: float | None,
+        max_pending_bytes: int,
+        bfloat16: bool,
+        max_pending_steps: int,
+        /,
     ) -> Client: ...
     def create_table(self, spec: TableSpec, timeout: float | None, /) -> Table: ...
     def create_tensor(

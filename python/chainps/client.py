@@ -56,6 +56,7 @@ def connect(
     timeout: float | None = None,
     max_pending_bytes: int = 256 << 20,
     bfloat16: bool = False,
+    max_pending_steps: int = 0,
 ) -> "Client":
     """Opens a session with the cluster that `cluster_file` describes.
 
@@ -66,18 +67,23 @@ def connect(
         max_pending_bytes: While incomplete calls hold more memory than this, a new call waits.
         bfloat16: Rounds gradients and pulled rows to 8 significant bits in transit, which halves their bytes. Stored
             rows remain float32.
+        max_pending_steps: If positive, `push` returns before its acknowledgement, and waits only while this many are
+            pending. That hides round trips and failovers, and is off because prefetched rows are then stale. See
+            docs/pending-steps.md and journal/pending-steps.md.
     """
     if worker_id == "":
         raise InvalidArgumentError("worker_id must not be empty; None selects an anonymous worker")
+    max_pending_steps = convert_integer("max_pending_steps", max_pending_steps, maximum=2**32 - 1)
     native = _native.Client.connect(
         os.fsencode(check_type("cluster_file", cluster_file, str | os.PathLike, "a path")),
         "" if worker_id is None else convert_string("worker_id", worker_id),
         convert_timeout(_DEFAULT_TIMEOUT_S if timeout is None else timeout),
         convert_integer("max_pending_bytes", max_pending_bytes),
         check_type("bfloat16", bfloat16, bool, "a bool"),
+        max_pending_steps,
     )
     client = Client(native, Path(cluster_file).absolute(), worker_id, timeout)
-    client._is_bfloat16 = bfloat16
+    client._is_bfloat16, client.max_pending_steps = bfloat16, max_pending_steps
     return client
 
 
@@ -98,6 +104,7 @@ class Client:
         self._native = native
         self.cluster_file = cluster_file
         self.worker_id = worker_id
+        self.max_pending_steps = 0
         self._initial_step = native.get_last_step()
         self._is_bfloat16 = False
         self._is_auxiliary = False  # Whether `_open_session` has returned this client.
@@ -142,7 +149,7 @@ class Client:
 
     @property
     def last_step(self) -> int:
-        """The last acknowledged step, and 0 for a new worker id."""
+        """The last acknowledged step, and 0 for a new worker id. With `max_pending_steps`, pending steps count too."""
         if self._last_step_error is not None:
             raise ConflictError(self._last_step_error)
         return self._native.get_last_step()
@@ -230,6 +237,8 @@ class Client:
         self, updates: Updates, step: int | None = None, *, lr: LearningRates = None, timeout: float | None = None
     ) -> None:
         """Applies one optimizer step to each row, exactly once and atomically. Returns when that is acknowledged.
+
+        With `max_pending_steps` it returns once the push is submitted, and a later call raises its error.
 
         Args:
             updates: Maps each table to `(ids, gradients)`, with gradients of shape `ids.shape + (dim,)`.
@@ -365,6 +374,10 @@ class Client:
                 for setup, names in list(self._setups.items()):
                     if not table_names or not names.isdisjoint(table_names):
                         setup.finish()
+
+    def _await_pending_steps(self) -> None:
+        if self.max_pending_steps > 0:
+            self._native.pull([], convert_timeout(None))  # Each blocking call waits for them.
 
     def _check_states(self) -> None:
         for check_state in list(self._state_checks.values()):

@@ -211,10 +211,11 @@ Array<float> sum_rows_by_index(const py::array_t<float, 0>& terms, const Array<i
 }
 
 Client connect_client(const std::string& cluster_file, const std::string& worker_id, std::chrono::nanoseconds timeout,
-                      size_t max_pending_bytes, bool bfloat16) {
+                      size_t max_pending_bytes, bool bfloat16, uint32_t max_pending_steps) {
   return Client::connect(cluster_file, {.worker_id = worker_id,
                                         .timeout = timeout,
                                         .bfloat16 = bfloat16,
+                                        .max_pending_steps = max_pending_steps,
                                         .max_pending_bytes = max_pending_bytes,
                                         .check_interrupt = check_signals});
 }

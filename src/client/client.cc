@@ -260,6 +260,10 @@ std::vector<WorkerProgress> Client::list_assigning_workers(const std::optional<T
 }
 
 void Client::push(const std::vector<TablePush>& pushes, const PushOptions& options) {
+  if (core_->get_options().max_pending_steps > 0) {
+    start_push(*core_, pushes, SectionKind::kGradients, options, core_->begin_pending_step(options.timeout));
+    return;
+  }
   const Deadline deadline = core_->begin_blocking_call(options.timeout);
   core_->await_call(start_push(*core_, pushes, SectionKind::kGradients, options, deadline), deadline);
 }

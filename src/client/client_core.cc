@@ -33,6 +33,10 @@ std::shared_ptr<ClientCore> ClientCore::connect(const ClusterFile& cluster, Clie
   if (options.merge_pushes && options.atomicity != Atomicity::kRange) {
     throw Error(StatusCode::kInvalidArgument, R"(merge_pushes requires atomicity "range", got "push")");
   }
+  if (options.max_pending_steps > 0 && (options.atomicity != Atomicity::kPush || options.ranks_per_session > 1)) {
+    throw_error(StatusCode::kInvalidArgument,
+                R"(max_pending_steps={} requires atomicity "push" and ranks_per_session=1)", options.max_pending_steps);
+  }
   check_shared_session_options(options);
   if (options.thread_count > ClientOptions::kMaxThreadCount) {
     throw_error(StatusCode::kInvalidArgument, "thread_count must be at most {}, got {}", ClientOptions::kMaxThreadCount,
@@ -48,7 +52,8 @@ std::shared_ptr<ClientCore> ClientCore::connect(const ClusterFile& cluster, Clie
                                        .merge_pushes = options.merge_pushes,
                                        .group_ranges = options.group_ranges,
                                        .shared_client_count = kSharedClientCount,
-                                       .sends_reports = true};
+                                       .sends_reports = true,
+                                       .stops_at_failed_push = options.max_pending_steps > 0};
   std::shared_ptr<ClientCore> core(new ClientCore(std::move(options)), [](const ClientCore* core) {
     if (!core->io_thread_.is_inherited()) delete core;
   });
@@ -94,7 +99,7 @@ SegmentPool* ClientCore::get_segments() const {
 
 uint64_t ClientCore::get_last_step() const {
   const Lock lock = lock_state();
-  return steps_.get_last_step();
+  return options_.max_pending_steps > 0 && step_failure_.is_ok() ? steps_.get_highest_step() : steps_.get_last_step();
 }
 
 void ClientCore::set_min_default_step(uint64_t step) {
@@ -125,11 +130,29 @@ Deadline ClientCore::make_deadline(Timeout timeout) const {
   return {duration, std::chrono::steady_clock::now() + duration};
 }
 
-Deadline ClientCore::begin_blocking_call(Timeout timeout) const {
+Deadline ClientCore::begin_blocking_call(Timeout timeout) {
   check_may_block();
   Deadline deadline = make_deadline(timeout);
   deadline.is_blocking = true;
+  if (options_.max_pending_steps > 0) await_pending_steps(0, deadline);
   return deadline;
+}
+
+Deadline ClientCore::begin_pending_step(Timeout timeout) {
+  check_may_block();
+  const Deadline deadline = make_deadline(timeout);
+  await_pending_steps(options_.max_pending_steps - 1, deadline);
+  const Lock lock = lock_state();
+  throw_if_error(step_failure_);
+  return deadline;
+}
+
+void ClientCore::await_pending_steps(size_t remaining_count, const Deadline& deadline) {
+  Lock lock = lock_state();
+  const Call push = steps_.find_pending_push(remaining_count);
+  if (!push || wait_until(lock, deadline, [&] { return push->is_ready; })) return;
+  throw_error(StatusCode::kTimeout, "the call was not submitted: after {} s, the push with step {} is still pending",
+              to_seconds(deadline.timeout), push->step);
 }
 
 ClientCore::Call ClientCore::submit_call(Submission submission, const Deadline& deadline) {
@@ -321,6 +344,13 @@ void ClientCore::complete_call(const Call& call, const Status& status) {
   call->status = status.is_ok() && call->is_flush ? steps_.take_unreported_failures(call.get()) : status;
   pending_bytes_ -= call->byte_count;
   if (call->is_push()) steps_.complete_push(call, session_->get_last_step() >= call->step);
+  if (call->is_aborted && options_.max_pending_steps > 0 && step_failure_.is_ok()) {
+    step_failure_ = make_status(status.code,
+                                "the push with step {} failed, so with max_pending_steps no later one is applied; "
+                                "connect again, and resume after the last step: {}",
+                                call->step, status.message);
+  }
+  if (call->is_flush && !step_failure_.is_ok()) call->status = step_failure_;
   if (is_open_) {
     range_index_ = session_->get_range_index();
     counters_ = session_->get_counters();

@@ -52,8 +52,11 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
   void forget_timed_out_pushes();
 
   [[nodiscard]] Deadline make_deadline(Timeout timeout) const;
-  /// Like make_deadline(), but throws on the I/O thread, before the caller has submitted anything.
-  [[nodiscard]] Deadline begin_blocking_call(Timeout timeout) const;
+  /// Like make_deadline(), but throws on the I/O thread, before the caller has submitted anything. With
+  /// max_pending_steps it waits for the pending pushes, so that the call behaves as if push() had waited for them.
+  [[nodiscard]] Deadline begin_blocking_call(Timeout timeout);
+  /// For push() with max_pending_steps. Waits until one more push may be pending, and throws if any has failed.
+  [[nodiscard]] Deadline begin_pending_step(Timeout timeout);
 
   /// Waits until the call fits max_pending_bytes, and returns it. Calls start in the order of submission.
   Call submit_call(Submission submission, const Deadline& deadline);
@@ -87,6 +90,7 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
   bool wait_until(Lock& lock, const Deadline& deadline, const std::function<bool()>& condition);
   /// Like await_call(), but waits for `last_call` too.
   void await_calls(const Call& call, const Call& last_call, const Deadline& deadline);
+  void await_pending_steps(size_t remaining_count, const Deadline& deadline);
   void await_capacity(Lock& lock, const Deadline& deadline);
   Call enqueue_push(Submission& submission, std::optional<uint64_t> step, const Deadline& deadline);
 
@@ -119,7 +123,8 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
   bool is_open_ = false;
   ClientCounters counters_;
   size_t pending_bytes_ = 0;
-  Call close_call_;  // Set once the client is closed.
+  Status step_failure_;  // Only with max_pending_steps: the result of each push and flush after a push has failed.
+  Call close_call_;      // Set once the client is closed.
   bool is_session_released_ = false;
 };
 

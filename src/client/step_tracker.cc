@@ -34,6 +34,11 @@ uint64_t StepTracker::get_highest_step() const {
   return pending_pushes_.empty() ? get_last_step() : pending_pushes_.rbegin()->first;
 }
 
+StepTracker::Push StepTracker::find_pending_push(size_t later_push_count) const {
+  if (later_push_count >= pending_pushes_.size()) return nullptr;
+  return std::next(pending_pushes_.rbegin(), static_cast<std::ptrdiff_t>(later_push_count))->second;
+}
+
 bool StepTracker::is_unused_step(uint64_t step) const {
   return step > get_highest_step() && !timed_out_pushes_.contains(step);
 }

@@ -23,6 +23,10 @@ class StepTracker {
   explicit StepTracker(uint64_t last_step = 0);
 
   [[nodiscard]] uint64_t get_last_step() const { return last_push_->step; }
+  /// The highest step that is pending or acknowledged.
+  [[nodiscard]] uint64_t get_highest_step() const;
+  /// Returns the pending push that `later_push_count` others follow, or null.
+  [[nodiscard]] Push find_pending_push(size_t later_push_count) const;
   /// Whether submit_push() would start a new push for `step`.
   [[nodiscard]] bool is_unused_step(uint64_t step) const;
 
@@ -49,8 +53,6 @@ class StepTracker {
   void restore_unreported_failures(CallState& flush);
 
  private:
-  /// The highest step that is pending or acknowledged.
-  [[nodiscard]] uint64_t get_highest_step() const;
   [[nodiscard]] uint64_t select_default_step(const CallState& push) const;
   [[nodiscard]] Push find_push(uint64_t step) const;
   [[nodiscard]] Push find_unreported_failure(const CallState& repeat) const;

@@ -98,6 +98,7 @@ void PushPipeline::advance_window() {
   // The outer call also handles the pushes that a completion submits.
   if (std::exchange(is_advancing_, true)) return;
   while (is_active() && !pushes_.empty()) {
+    if (stops_at_failed_push_) cancel_pushes_after_failure();
     const Push& push = pushes_.front();
     if (!push.fragments.empty()) {
       if (push.sequence == 0 || push.has_pending_requests()) break;
@@ -108,6 +109,18 @@ void PushPipeline::advance_window() {
   is_advancing_ = false;
 
   while (can_send_next_push() && apply_guard(pushes_[sent_count_])) send_push(pushes_[sent_count_++]);
+}
+
+void PushPipeline::cancel_pushes_after_failure() {
+  const Status* failure = &failed_step_outcome_;
+  for (Push& push : pushes_) {
+    if (failure->is_ok() && push.is_failed_step()) failure = &push.outcome;
+    if (failure->is_ok() || push.fragments.empty()) continue;
+    // A push fails before it is sent, or in a recovery, which has then dropped all later ones too.
+    CHAINPS_CHECK(push.sequence == 0);
+    push.fragments.clear();
+    push.outcome = {failure->code, "an earlier push has failed: " + failure->message};
+  }
 }
 
 bool PushPipeline::apply_guard(Push& push) {
@@ -181,6 +194,7 @@ void PushPipeline::commit_push(const Push& push) {
 }
 
 void PushPipeline::complete_first_push() {
+  if (failed_step_outcome_.is_ok() && pushes_.front().is_failed_step()) failed_step_outcome_ = pushes_.front().outcome;
   const Completion completion = std::move(pushes_.front().completion);
   const Status outcome = std::move(pushes_.front().outcome);
   pushes_.pop_front();

@@ -25,6 +25,9 @@ class PushPipeline {
   void await_pushes(Completion completion);
   /// Has the next guarded push read the row of its guard again.
   void reset_guards();
+  /// Invariant from then on: no push is applied after one with a step has failed. A caller that does not await each
+  /// push can therefore resume after the last step.
+  void stop_at_failed_push() { stops_at_failed_push_ = true; }
   void postpone_commits() { commit_sender_.postpone_commits(); }
   [[nodiscard]] std::vector<Buffer> build_flush_requests() const { return commit_sender_.build_flush_requests(); }
   [[nodiscard]] const Ballot& get_ballot() const { return recovery_.get_ballot(); }
@@ -35,6 +38,7 @@ class PushPipeline {
   struct Push final : RequestGroup {
     Push(PushPipeline& pipeline, std::vector<Buffer> fragments, uint64_t step, Completion completion);
     void handle_reply(const Reply& reply) override { pipeline.handle_stage_reply(*this, reply); }
+    [[nodiscard]] bool is_failed_step() const { return fragments.empty() && !outcome.is_ok() && !keeps_last_step; }
 
     PushPipeline& pipeline;
     std::vector<Buffer> fragments;  // Empty if the entry only waits for its turn to report `outcome`.
@@ -52,6 +56,7 @@ class PushPipeline {
   void handle_stage_reply(Push& push, const Reply& reply);
   [[nodiscard]] bool is_active() const { return is_open_ && stop_reason_.is_ok() && !recovery_.has_pending_requests(); }
   void advance_window();
+  void cancel_pushes_after_failure();
   [[nodiscard]] bool can_send_next_push() const;
   /// Returns false if `push` must wait for the row of its guard.
   bool apply_guard(Push& push);
@@ -77,6 +82,8 @@ class PushPipeline {
   uint64_t last_sequence_ = 0;
   uint64_t heartbeat_sequence_ = 0;  // The value of last_sequence_ one heartbeat interval ago.
   Duration last_start_time_{};
+  bool stops_at_failed_push_ = false;
+  Status failed_step_outcome_;  // Of the first that has left pushes_.
   bool is_open_ = false;
   bool is_advancing_ = false;
   Status stop_reason_;

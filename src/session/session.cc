@@ -204,6 +204,7 @@ void Session::open_pipeline(CallId call, const OpenSessionResponse& response) {
   pipeline_ =
       std::make_unique<PushPipeline>(*router_, worker_, response.owner, options_.atomicity,
                                      [this, call](const Status& status) { handle_pipeline_state(call, status); });
+  if (options_.stops_at_failed_push) pipeline_->stop_at_failed_push();
 }
 
 void Session::handle_pipeline_state(CallId open_call, const Status& status) {

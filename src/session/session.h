@@ -22,8 +22,9 @@ struct SessionOptions {
   bool bfloat16 = false;
   bool merge_pushes = false;
   bool group_ranges = true;
-  uint64_t shared_client_count = 0;  // See RouterOptions.
-  bool sends_reports = false;        // For the servers' metrics. See WorkerReporter.
+  uint64_t shared_client_count = 0;   // See RouterOptions.
+  bool sends_reports = false;         // For the servers' metrics. See WorkerReporter.
+  bool stops_at_failed_push = false;  // See PushPipeline::stop_at_failed_push().
 };
 
 enum class CallId : uint64_t {};

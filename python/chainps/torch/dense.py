@@ -131,6 +131,7 @@ class Dense(ServerModule):
     def _select_rows(self, ids: InputIds) -> Selection:
         self._store.end_setup()
         self._store.publish_writes()
+        self.client._await_pending_steps()  # `_get_write_count` counts them.
         return Selection(self._store.select_parameters())
 
     def _get_write_count(self) -> int:

@@ -20,7 +20,7 @@ InputIds: TypeAlias = NDArray[np.uint64] | DeviceIds | None  # The result of `_c
 PrefetchKey: TypeAlias = tuple[int, bytes | DeviceIds | None]
 PulledRows: TypeAlias = dict[Table, Any]  # Arrays, or for `DeviceIds` tensors on their device.
 
-_MAX_PREFETCH_DEPTH = 8
+_MAX_PREFETCH_DEPTH = 8  # In addition to the client's max_pending_steps.
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
@@ -51,7 +51,7 @@ class ServerModule(torch.nn.Module):
     def __init__(self, client: Client) -> None:
         torch.nn.Module.__init__(self)  # The constructor of an embedding's torch.nn base class would allocate a weight.
         self.client = check_type("client", client, Client, "the result of chainps.connect()")
-        self._prefetches: collections.deque[_Prefetch] = collections.deque(maxlen=_MAX_PREFETCH_DEPTH)
+        self._prefetches = collections.deque[_Prefetch](maxlen=_MAX_PREFETCH_DEPTH + client.max_pending_steps)
         self._forward_count = 0
 
     def __reduce_ex__(self, protocol: Any) -> NoReturn:
@@ -102,7 +102,8 @@ class ServerModule(torch.nn.Module):
         match = next((entry for entry in self._prefetches if entry.key == key), None)
         while match and self._prefetches.popleft() is not match:
             pass
-        while self._prefetches and self._forward_count - self._prefetches[0].forward_count >= _MAX_PREFETCH_DEPTH:
+        expired_count = self._forward_count - _MAX_PREFETCH_DEPTH - self.client.max_pending_steps
+        while self._prefetches and self._prefetches[0].forward_count <= expired_count:
             self._prefetches.popleft()
         return match
 
@@ -120,7 +121,7 @@ def start_pull(inputs: Mapping[ServerModule, InputIds], *, is_for_current_pass: 
     """A pull for the current pass is queued first, or using it would discard the prefetches for later passes."""
     while inputs:
         selections = merge_selections(inputs)
-        future = _start_merged_pull(selections.values())
+        future = _start_merged_pull(selections.values(), is_prefetch=not is_for_current_pass)
         for module, selection in selections.items():
             enqueue = module._prefetches.appendleft if is_for_current_pass else module._prefetches.append
             enqueue(
@@ -147,13 +148,15 @@ def merge_selections(inputs: Mapping[ServerModule, InputIds]) -> dict[ServerModu
 
 def pull_selections(selections: Collection[Selection]) -> PulledRows:
     if any(isinstance(selection.row_indices, torch.Tensor) for selection in selections):
-        return _start_merged_pull(selections).result()
+        return _start_merged_pull(selections, is_prefetch=False).result()
     ids = _merge_ids(selections)
     return get_common_client(ids).pull(ids)
 
 
-def _start_merged_pull(selections: Collection[Selection]) -> Future[PulledRows] | DevicePull:
+def _start_merged_pull(selections: Collection[Selection], *, is_prefetch: bool) -> Future[PulledRows] | DevicePull:
     client = get_common_client(ids := _merge_ids(selections))
+    if not is_prefetch:
+        client._await_pending_steps()
     devices = {t: s.row_indices.device for s in selections if isinstance(s.row_indices, torch.Tensor) for t in s.ids}
     return DevicePull(client, ids, list(devices), next(iter(devices.values()))) if devices else client.pull_async(ids)
 

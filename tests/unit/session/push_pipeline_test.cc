@@ -97,6 +97,21 @@ TEST_F(PushPipelineTest, FailsARefusedPushAfterRecoveryAndResendsLaterOnes) {
   EXPECT_EQ(session_->get_commit(), (Commit{1, 2}));
 }
 
+TEST_F(PushPipelineTest, AppliesOnlyThePushesBeforeAFailedOneIfItStopsThere) {
+  open_session({.stops_at_failed_push = true});
+  for (uint64_t step = 1; step <= 3; ++step) push_rows({lower_id_}, step);
+  send_reply(take_requests(kStage, 3)[1], ReplyCode::kInvalidRequest, std::string("invalid"));
+  answer_requests(kFence, 2, FenceReply{});
+  answer_requests(kResolve, 2);
+  push_rows({lower_id_}, 4);
+  EXPECT_EQ(answer_requests(kStage, 1)[0].header.step, 1U);
+  push_rows({lower_id_}, 5);
+  expect_no_request();
+  constexpr StatusCode kRefused = StatusCode::kInvalidArgument;
+  EXPECT_THAT(outcomes_, ElementsAre(StatusCode::kOk, kRefused, kRefused, kRefused, kRefused));
+  EXPECT_EQ(session_->get_commit(), (Commit{1, 1}));
+}
+
 TEST_F(PushPipelineTest, RepeatsPushesThatCompetedForMemoryOneAtATime) {
   push_rows({lower_id_}, 1);
   push_rows({lower_id_}, 2);
