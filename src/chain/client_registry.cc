@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/containers.h"
+
 namespace chainps {
 namespace {
 /// The limit on the backlog of all clients, in units of the limit for one.
@@ -11,7 +13,7 @@ constexpr size_t kTotalQueueLimitFactor = 8;
 void ClientRegistry::add_connection(ConnectionId connection, const ClientHello& hello) {
   connections_[connection] = hello.client;
   clients_[hello.client].connections.push_back(connection);
-  relay_times_.erase(hello.client);
+  publish_event(hello.client, /*is_connected=*/true);
   record_activity(connection);
   if (!hello.coalesce) transport_.set_send_mode(connection, SendMode::kImmediate);
 }
@@ -21,7 +23,7 @@ void ClientRegistry::remove_connection(ConnectionId connection) {
   if (found == connections_.end()) return;
   auto& connections = clients_.at(found->second).connections;
   connections.erase(std::ranges::find(connections, connection));
-  if (connections.empty()) clients_.erase(found->second);
+  if (connections.empty()) erase_client(found->second);
   connections_.erase(found);
 }
 
@@ -32,7 +34,41 @@ void ClientRegistry::disconnect_client(ConnectionId connection) {
     if (other != connection) transport_.close_connection(other);
     connections_.erase(other);
   }
-  clients_.erase(*client);
+  erase_client(*client);
+}
+
+void ClientRegistry::erase_client(ClientId client) {
+  clients_.erase(client);
+  publish_event(client, /*is_connected=*/false);
+}
+
+void ClientRegistry::announce_activity(ConnectionId connection) {
+  publish_event(connections_.at(connection), /*is_connected=*/true);
+}
+
+void ClientRegistry::publish_event(ClientId client, bool is_connected) {
+  const ClientEvent event{client, thread_index_, is_connected};
+  apply_event(event);
+  siblings_.broadcast_event(event);
+}
+
+void ClientRegistry::apply_event(const ClientEvent& event) {
+  ServerClient& client = server_clients_[event.client];
+  auto& indexes = client.thread_indexes;
+  indexes.erase(std::ranges::remove(indexes, event.thread_index).begin(), indexes.end());
+  if (event.is_connected) {
+    indexes.push_back(event.thread_index);
+    client.last_activity_time = transport_.get_time();
+    relay_times_.erase(event.client);
+  }
+  if (indexes.empty()) server_clients_.erase(event.client);
+}
+
+std::optional<uint32_t> ClientRegistry::find_thread(ClientId client) const {
+  const auto found = server_clients_.find(client);
+  if (found == server_clients_.end()) return std::nullopt;
+  const auto& indexes = found->second.thread_indexes;
+  return contains_value(indexes, thread_index_) ? thread_index_ : indexes.back();
 }
 
 std::optional<ClientId> ClientRegistry::find_client(ConnectionId connection) const {
@@ -50,10 +86,17 @@ bool ClientRegistry::record_activity(ConnectionId connection) {
 void ClientRegistry::record_activity(ClientId client) {
   if (const auto found = clients_.find(client); found != clients_.end()) {
     found->second.last_frame_time = transport_.get_time();
+  } else if (server_clients_.contains(client)) {
+    record_sibling_request(client);
   } else {
     relayed_clients_.insert(client);
     relay_times_[client] = transport_.get_time();
   }
+}
+
+void ClientRegistry::record_sibling_request(ClientId client) {
+  if (const auto found = server_clients_.find(client); found != server_clients_.end())
+    found->second.last_activity_time = transport_.get_time();
 }
 
 boost::unordered_flat_set<ClientId> ClientRegistry::take_relayed_clients() {
@@ -65,6 +108,8 @@ bool ClientRegistry::is_active(ClientId client) const {
   const auto is_recent = [this](TimePoint time) { return transport_.get_time() - time < kOwnerSilenceTimeout; };
   if (const auto found = clients_.find(client); found != clients_.end())
     return is_recent(found->second.last_frame_time);
+  if (const auto found = server_clients_.find(client); found != server_clients_.end())
+    return is_recent(found->second.last_activity_time);
   const auto relay = relay_times_.find(client);
   return relay != relay_times_.end() && is_recent(relay->second);
 }
@@ -88,8 +133,13 @@ bool ClientRegistry::is_backlog_excessive(size_t queued_bytes) {
 }
 
 bool ClientRegistry::try_send_reply(const Buffer& reply) {
-  const auto found = clients_.find(get_header<ReplyHeader>(reply).client);
-  if (found == clients_.end()) return false;
+  const ClientId id = get_header<ReplyHeader>(reply).client;
+  const auto found = clients_.find(id);
+  if (found == clients_.end()) {
+    // No reply circles, because a thread announces a disconnection before it passes on that client's replies.
+    const std::optional<uint32_t> thread_index = find_thread(id);
+    return thread_index && siblings_.try_send_frame(*thread_index, reply);
+  }
   Client& client = found->second;
   const ConnectionId connection = client.get_reply_connection();
   ++client.reply_count;
@@ -107,7 +157,7 @@ void ClientRegistry::send_replies(ConnectionId connection, std::span<Buffer> rep
   }
   for (Buffer& reply : replies) {
     if (is_read_reply(reply) && is_backlog_excessive(queued_bytes)) reply = make_retry_reply(reply);
-    get_header<ReplyHeader>(reply).client_count = clients_.size();
+    get_header<ReplyHeader>(reply).client_count = server_clients_.size();
     total_queued_bytes_ += reply.size();
     if (queued_bytes > Buffer::kBlockBytes) reply = reply.compact();  // In a backlog, it would pin a whole block.
   }
@@ -123,7 +173,7 @@ Buffer ClientRegistry::build_refusal(const Buffer& request, const Outcome& outco
 
 void ClientRegistry::close_connections() {
   for (const auto& [connection, client] : std::exchange(connections_, {})) transport_.close_connection(connection);
-  clients_.clear();
+  for (const auto& [id, client] : std::exchange(clients_, {})) publish_event(id, /*is_connected=*/false);
 }
 
 void ClientRegistry::record_report(ConnectionId connection, WorkerReport report) {

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "chain/sibling_threads.h"
 #include "range/outcome.h"
 #include "wire/control_messages.h"
 #include "wire/transport.h"
@@ -18,10 +19,15 @@ struct ServedClientCounters {
 };
 
 /// The clients that are connected to one server thread, and the delivery of replies to them.
+///
+/// A worker has one connection per server, so each thread also knows which of its siblings has a client's connection.
 class ClientRegistry {
  public:
-  ClientRegistry(Transport& transport, size_t queue_limit_bytes)
-      : transport_(transport), queue_limit_bytes_(queue_limit_bytes) {}
+  ClientRegistry(Transport& transport, SiblingThreads& siblings, uint32_t thread_index, size_t queue_limit_bytes)
+      : transport_(transport),
+        siblings_(siblings),
+        thread_index_(thread_index),
+        queue_limit_bytes_(queue_limit_bytes) {}
 
   void add_connection(ConnectionId connection, const ClientHello& hello);
   void remove_connection(ConnectionId connection);
@@ -32,10 +38,19 @@ class ClientRegistry {
   bool record_activity(ConnectionId connection);
   /// The same for a client whose request has come through a gateway.
   void record_activity(ClientId client);
+  /// The same for a request that another thread has received.
+  void record_sibling_request(ClientId client);
+  /// Tells the other threads that the client of `connection` is alive.
+  void announce_activity(ConnectionId connection);
+  void apply_event(const ClientEvent& event);
+  /// Returns a thread of this server that has a connection of `client`, preferably this one.
+  [[nodiscard]] std::optional<uint32_t> find_thread(ClientId client) const;
   /// Returns the unconnected clients whose requests have come through a gateway since the previous call.
   boost::unordered_flat_set<ClientId> take_relayed_clients();
-  /// Whether `client` has sent a frame within kOwnerSilenceTimeout, on an open connection or through a gateway.
+  /// Whether `client` has sent a frame within kOwnerSilenceTimeout, on a connection to this server or through a
+  /// gateway.
   [[nodiscard]] bool is_active(ClientId client) const;
+  /// Whether this thread has a connection of `client`.
   [[nodiscard]] bool is_connected(ClientId client) const { return clients_.contains(client); }
   // These two require is_connected().
   [[nodiscard]] TimePoint get_last_frame_time(ClientId client) const { return clients_.at(client).last_frame_time; }
@@ -47,8 +62,8 @@ class ClientRegistry {
   /// backlog while that of all clients is too large.
   [[nodiscard]] bool is_congested(ClientId client);
 
-  /// Returns false if the reply's client is not connected. A client that does not read gets RETRY instead of rows,
-  /// and finally loses its connection.
+  /// Returns false if the reply's client is not connected to this server. A client that does not read gets RETRY
+  /// instead of rows, and finally loses its connection.
   bool try_send_reply(const Buffer& reply);
   /// The same for `replies` that share one write on `connection`, which may have closed.
   void send_replies(ConnectionId connection, std::span<Buffer> replies);
@@ -76,9 +91,19 @@ class ClientRegistry {
     [[nodiscard]] ConnectionId get_reply_connection() const { return connections[reply_count % connections.size()]; }
   };
 
+  /// A client that is connected to any thread of this server.
+  struct ServerClient {
+    boost::container::small_vector<uint32_t, 2> thread_indexes;
+    TimePoint last_activity_time;  // As far as the other threads have reported it.
+  };
+
   bool is_backlog_excessive(size_t queued_bytes);
+  void publish_event(ClientId client, bool is_connected);
+  void erase_client(ClientId client);
 
   Transport& transport_;
+  SiblingThreads& siblings_;
+  uint32_t thread_index_;
   size_t queue_limit_bytes_;
   size_t total_queued_bytes_ = 0;  // An upper bound: the sum at `recount_time_`, plus the replies since then.
   TimePoint recount_time_;
@@ -86,6 +111,7 @@ class ClientRegistry {
   uint64_t refusal_count_ = 0;
   CallLatencies reported_latencies_;
   boost::unordered_flat_map<ClientId, Client> clients_;
+  boost::unordered_flat_map<ClientId, ServerClient> server_clients_;
   boost::unordered_flat_set<ClientId> relayed_clients_;
   boost::unordered_flat_map<ClientId, TimePoint> relay_times_;  // Of unconnected clients' latest requests.
   boost::unordered_flat_map<ConnectionId, ClientId> connections_;

@@ -47,11 +47,10 @@ void Gateway::handle_request(ConnectionId connection, Buffer request) {
   if (range != ranges_.end() && header.epoch < range->second.epoch) {
     transport_.send_frame(connection, encode_message(MapNotice{map_version_}));
   }
-  const std::optional<GatewayAddress> address = header.get_gateway();
-  if (!address) return handle_local_request_(std::move(request));
-
-  header.set_gateway(GatewayAddress{address->member_index, thread_index_});
-  add_to_group(connection, header);
+  if (const std::optional<GatewayAddress> address = header.get_gateway()) {
+    header.set_gateway(GatewayAddress{address->member_index, thread_index_});
+    add_to_group(connection, header);
+  }
   if (range == ranges_.end() || range->second.thread_index == thread_index_) {
     handle_local_request_(std::move(request));
   } else if (!siblings_.try_send_frame(range->second.thread_index, request)) {
@@ -80,6 +79,18 @@ void Gateway::send_reply(uint32_t thread_index, const Buffer& reply) {
   } else if (!try_collect_reply(reply)) {
     clients_.try_send_reply(reply);
   }
+}
+
+void Gateway::request_owner_probe(uint32_t thread_index, ClientId client, WorkerId worker) {
+  record_probe("owner_probe_of_sibling_thread");
+  send_reply(thread_index, encode_frame(make_reply_header({.client = client}, ReplyCode::kProbeOwner), worker));
+}
+
+bool Gateway::try_pass_commit(const CommitNotice& notice) {
+  const auto range = notice.ranges.empty() ? ranges_.end() : ranges_.find(notice.ranges.front());
+  if (range == ranges_.end() || range->second.thread_index == thread_index_) return false;
+  siblings_.try_send_frame(range->second.thread_index, encode_message(notice));  // Any fault may lose a notice.
+  return true;
 }
 
 bool Gateway::try_collect_reply(const Buffer& reply) {

@@ -11,7 +11,7 @@
 
 namespace chainps {
 
-/// A server thread's side of its clients' range groups. It passes each request to the thread that holds its range, and
+/// A server thread's side of its clients' requests. It passes each request to the thread that holds its range, and
 /// collects the replies of a group so that they share one socket write.
 ///
 /// Collecting only delays replies, and never for long: a refusal, a new map or a timeout releases a group's replies,
@@ -35,6 +35,10 @@ class Gateway {
   void handle_request(ConnectionId connection, Buffer request);
   /// Sends `reply` to its client by way of the thread `thread_index`.
   void send_reply(uint32_t thread_index, const Buffer& reply);
+  /// Makes the thread `thread_index`, which has the connection of `client`, probe it as the owner of `worker`.
+  void request_owner_probe(uint32_t thread_index, ClientId client, WorkerId worker);
+  /// Passes `notice` on if another thread holds its first range. Returns whether one does.
+  bool try_pass_commit(const CommitNotice& notice);
   void handle_tick();
   [[nodiscard]] const std::map<ClientId, AwaitedOwner>& get_awaited_owners() const { return awaited_owners_; }
 

@@ -16,7 +16,8 @@ ReplyPath::ReplyPath(const ServerContext& server, const RangeConfig& config, Lin
 
 GatewayAddress ReplyPath::find_exit(const RequestHeader& request) const {
   if (const auto gateway = request.get_gateway()) return *gateway;
-  return server_.clients.is_connected(request.client) ? local_exit_ : head_exit_;
+  const std::optional<uint32_t> thread_index = server_.clients.find_thread(request.client);
+  return thread_index ? GatewayAddress{get_member_index(), *thread_index} : head_exit_;
 }
 
 Link* ReplyPath::find_link_toward(const GatewayAddress& exit) const {

@@ -22,14 +22,24 @@ bool SiblingThreads::try_send_frame(uint32_t thread_index, const Buffer& frame) 
   return true;
 }
 
+void SiblingThreads::broadcast_event(const ClientEvent& event) {
+  for (uint32_t thread_index = 0; thread_index < queues_.size(); ++thread_index) {
+    if (thread_index == event.thread_index) continue;
+    queues_[thread_index].unposted_events.push_back(event);
+    timer_.fire_within(0s);
+  }
+}
+
 void SiblingThreads::post_batches() {
   for (uint32_t thread_index = 0; thread_index < queues_.size(); ++thread_index) {
     Queue& queue = queues_[thread_index];
-    if (queue.unposted_frames.empty()) continue;
+    if (queue.unposted_frames.empty() && queue.unposted_events.empty()) continue;
     const size_t byte_count = std::exchange(queue.unposted_bytes, 0);
     *queue.posted_bytes += byte_count;
     const auto release_bytes = [posted_bytes = queue.posted_bytes, byte_count](void*) { *posted_bytes -= byte_count; };
-    post_batch_(thread_index, {std::exchange(queue.unposted_frames, {}), {nullptr, release_bytes}});
+    post_batch_(
+        thread_index,
+        {std::exchange(queue.unposted_events, {}), std::exchange(queue.unposted_frames, {}), {nullptr, release_bytes}});
   }
 }
 

@@ -5,12 +5,21 @@
 #include <memory>
 #include <vector>
 
+#include "base/ids.h"
 #include "wire/transport.h"
 
 namespace chainps {
 
-/// The requests and replies that one loop iteration passes to another thread of the server.
+/// Tells the other threads of a server that a client is connected to the sender and alive, or no longer connected.
+struct ClientEvent {
+  ClientId client{};
+  uint32_t thread_index = 0;
+  bool is_connected = false;
+};
+
+/// The requests, commit notices and replies that one loop iteration passes to another thread of the server.
 struct FrameBatch {
+  std::vector<ClientEvent> client_events;  // They take effect before `frames`, whose replies need them.
   std::vector<Buffer> frames;
   std::shared_ptr<void> receipt;  // Its destruction tells the sender that the frames have been handled.
 };
@@ -25,9 +34,12 @@ class SiblingThreads {
 
   /// Returns false if the thread does not exist, or has more than `queue_limit_bytes` from this one to handle.
   bool try_send_frame(uint32_t thread_index, const Buffer& frame);
+  /// Sends `event` to every thread but its own. No limit applies, because a lost event would never be repeated.
+  void broadcast_event(const ClientEvent& event);
 
  private:
   struct Queue {
+    std::vector<ClientEvent> unposted_events;
     std::vector<Buffer> unposted_frames;
     size_t unposted_bytes = 0;
     std::shared_ptr<std::atomic<size_t>> posted_bytes = std::make_shared<std::atomic<size_t>>();

@@ -37,6 +37,8 @@ std::vector<WorkerId> OwnerProber::probe_owners(const std::vector<SessionRecord>
     const ClientId owner{session.owner};
     const bool is_own_client =
         server_.clients.is_connected(owner) || server_.gateway.get_awaited_owners().contains(owner);
+    if (const auto thread_index = server_.clients.find_thread(owner); thread_index && !is_own_client)
+      server_.gateway.request_owner_probe(*thread_index, owner, session.worker);
     if (!is_own_client || silences_.contains(owner)) continue;
     const Silence& silence = silences_[owner] = update_silence(owner, previous[owner]);
     if (silence.call_count < kMaxSilentCallCount) continue;

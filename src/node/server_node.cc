@@ -43,8 +43,8 @@ ServerNode::ServerNode(Transport& transport, MemorySource& memory, FileSystem& f
       configuration_file_(directory_, options_.thread_index, std::bind_front(&ServerNode::handle_stored_map, this)),
       cluster_marker_(file_system, options_.data_directory),
       links_(transport, *this, options_.info.id, options_.thread_index),
-      clients_(transport, options_.limits.client_queue_bytes),
       siblings_(transport, options_.info.thread_count, options_.limits.retained_bytes, options_.post_batch),
+      clients_(transport, siblings_, options_.thread_index, options_.limits.client_queue_bytes),
       gateway_(transport, clients_, siblings_, options_.thread_index,
                [this](Buffer request) { replicas_.route_request(std::move(request)); }),
       managers_(transport, options_.manager_addresses, std::bind_front(&ServerNode::handle_manager_frame, this)),
@@ -84,9 +84,13 @@ void ServerNode::handle_close(ConnectionId connection, CloseReason reason) {
 }
 
 void ServerNode::handle_sibling_frames(const FrameBatch& batch) {
+  for (const ClientEvent& event : batch.client_events) clients_.apply_event(event);
   for (const Buffer& frame : batch.frames) {
     if (get_frame_type(frame) == FrameType::kRequest) {
+      clients_.record_sibling_request(get_header<RequestHeader>(frame).client);
       replicas_.route_request(frame);
+    } else if (auto notice = decode_message<CommitNotice>(frame)) {
+      replicas_.route_commit(*std::move(notice));
     } else {
       gateway_.send_reply(options_.thread_index, frame);
     }
@@ -136,10 +140,11 @@ Status ServerNode::handle_client_frame(ConnectionId connection, Buffer frame) {
     if (request->known_version >= map_.version) map_subscriptions_.add_subscription(connection);
     if (request->known_version < map_.version) answer_map_request(connection, MapRequest{});
   } else if (auto notice = decode_message<CommitNotice>(frame)) {
-    replicas_.route_commit(*std::move(notice));
+    if (!gateway_.try_pass_commit(*notice)) replicas_.route_commit(*std::move(notice));
   } else if (auto report = decode_message<WorkerReport>(frame); report && report->latencies.is_valid()) {
     clients_.record_report(connection, *std::move(report));
   } else if (decode_message<ClientHeartbeat>(frame)) {
+    clients_.announce_activity(connection);
     // The answer shows the client that it can reach this thread, as any queued frame does.
     if (transport_.get_queued_bytes(connection) == 0) {
       transport_.send_frame(connection, encode_message(MapNotice{map_.version, links_.get_backlog()}));

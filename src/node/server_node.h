@@ -110,8 +110,8 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   ConfigurationFile configuration_file_;
   ClusterMarker cluster_marker_;
   LinkSet links_;
-  ClientRegistry clients_;
   SiblingThreads siblings_;
+  ClientRegistry clients_;
   Gateway gateway_;
   ManagerConnections managers_;
   PeerSurvey peer_survey_{transport_};

@@ -13,7 +13,7 @@ std::vector<WorkerId> SessionExpiry::sweep_sessions(const SessionTable& sessions
   const auto relayed_clients = server_.clients.take_relayed_clients();
   for (const SessionRecord& record : sessions.list_deletable_records(arc)) {
     const ClientId client{record.owner};
-    const bool is_connected = server_.clients.is_connected(client) && !is_bug_seeded("connected_session_expires");
+    const bool is_connected = server_.clients.find_thread(client) && !is_bug_seeded("connected_session_expires");
     if (is_connected || relayed_clients.contains(client)) continue;
     disconnected.emplace_back(*disconnection_times_.try_emplace(record.worker, now).first);
   }

@@ -61,7 +61,7 @@ void CommitSender::postpone_commits() {
   });
   if (!is_sent) return;
   timer_.cancel();
-  if (!is_confirmed) timer_.fire_within(kConfirmationInterval);
+  if (!is_confirmed) timer_.fire_within(routes.get_budget().scale_interval(kConfirmationInterval));
 }
 
 std::vector<Buffer> CommitSender::build_flush_requests() const {
@@ -78,7 +78,7 @@ void CommitSender::send_commits() {
   const TimePoint now = get_router().get_transport().get_time();
   std::vector<uint32_t> notified_ranges;
   for_each_unconfirmed_range(routes, [&](uint32_t range_index, const RangeConfig& range) {
-    timer_.fire_within(range.is_lost ? kNoticeTimeout : kConfirmationInterval);
+    timer_.fire_within(range.is_lost ? kNoticeTimeout : routes.get_budget().scale_interval(kConfirmationInterval));
     RangeProgress& progress = routes.get_route(range_index).progress;
     if (progress.sent_commit >= progress.required_commit) return;
     if (progress.notified_commit < progress.required_commit && !range.members.empty()) {
@@ -100,12 +100,17 @@ void CommitSender::send_notice(std::vector<uint32_t>& range_indexes) {
   while (notice.ranges.size() < kMaxRangesPerNotice) {
     notice.ranges.push_back(routes.get_map().ranges[*next].id);
     RouteTable::Peer* const head = routes.get_route(*next).members.front();
+    const ClusterMap& map = routes.get_map();
+    const ServerInfo& head_server = map.find_server(head->endpoint.server)->info;
+    const uint32_t thread_index = map.ranges[*next].get_thread_index(head_server);
     range_indexes.erase(next);
 
     const auto count_hops = [&](uint32_t range_index) {
       const auto& members = routes.get_route(range_index).members;
       const auto position = std::ranges::find(members, head);
-      return position == members.end() ? PTRDIFF_MAX : position - members.begin();
+      const bool is_held =
+          position != members.end() && map.ranges[range_index].get_thread_index(head_server) == thread_index;
+      return is_held ? position - members.begin() : PTRDIFF_MAX;
     };
     const auto first_candidate = range_indexes.end() - std::min(std::ssize(range_indexes), kMaxCandidateCount);
     next = std::ranges::min_element(first_candidate, range_indexes.end(), {}, count_hops);

@@ -120,7 +120,6 @@ class GroupPlanner {
     return largest;
   }
 
-  /// Serving clients is about as much work as the replicas are, so the threads with few replicas take more clients.
   /// If the replicas fill the threads evenly, the group's own thread saves passing its requests between threads.
   [[nodiscard]] uint32_t select_thread(const RangeGroup& group) const {
     const ServerInfo& server = map_.find_server(group.gateway)->info;
@@ -128,15 +127,7 @@ class GroupPlanner {
     if (held_ranges.size() >= size_t{map_.replica_count} * server.thread_count) {
       return map_.ranges[group.range_indexes[group.range_indexes.size() / 2]].get_thread_index(server);
     }
-    // In units of 1 / thread_count of a replica's work: what each thread lacks of an even share of all work.
-    std::vector<int64_t> weights(server.thread_count, 2 * std::ssize(held_ranges));
-    for (const uint32_t index : held_ranges) {
-      int64_t& weight = weights[map_.ranges[index].get_thread_index(server)];
-      weight = std::max<int64_t>(weight - server.thread_count, 0);
-    }
-    std::partial_sum(weights.begin(), weights.end(), weights.begin());
-    const auto draw = static_cast<int64_t>(mix_bits(client_ + to_underlying(group.gateway)) % weights.back());
-    return std::ranges::upper_bound(weights, draw) - weights.begin();
+    return select_client_thread(map_, server, held_ranges, ClientId{client_});
   }
 
   const ClusterMap& map_;
@@ -146,6 +137,20 @@ class GroupPlanner {
 };
 
 }  // namespace
+
+// Serving clients is about as much work as the replicas are, so the threads with few replicas take more clients.
+uint32_t select_client_thread(const ClusterMap& map, const ServerInfo& server, std::span<const uint32_t> held_ranges,
+                              ClientId client) {
+  // In units of 1 / thread_count of a replica's work: what each thread lacks of an even share of all work.
+  std::vector<int64_t> weights(server.thread_count, std::max<int64_t>(2 * std::ssize(held_ranges), 1));
+  for (const uint32_t index : held_ranges) {
+    int64_t& weight = weights[map.ranges[index].get_thread_index(server)];
+    weight = std::max<int64_t>(weight - server.thread_count, 0);
+  }
+  std::partial_sum(weights.begin(), weights.end(), weights.begin());
+  const auto draw = static_cast<int64_t>(mix_bits(to_underlying(client) + to_underlying(server.id)) % weights.back());
+  return std::ranges::upper_bound(weights, draw) - weights.begin();
+}
 
 std::vector<RangeGroup> plan_range_groups(const ClusterMap& map, ClientId client, bool coalesce) {
   return GroupPlanner(map, client, coalesce).plan_groups();

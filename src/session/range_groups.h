@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "ring/cluster_map.h"
@@ -18,5 +19,9 @@ struct RangeGroup {
 /// clients is even over servers and threads. Without `coalesce`, a group has at most three consecutive ranges, as in a
 /// cluster with one range per server.
 std::vector<RangeGroup> plan_range_groups(const ClusterMap& map, ClientId client, bool coalesce);
+
+/// Returns the thread of `server` to which `client` opens its one connection. It holds `held_ranges`.
+uint32_t select_client_thread(const ClusterMap& map, const ServerInfo& server, std::span<const uint32_t> held_ranges,
+                              ClientId client);
 
 }  // namespace chainps

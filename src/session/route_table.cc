@@ -25,12 +25,38 @@ std::vector<ServerId> list_spares(const ClusterMap& map) {
   return spares;
 }
 
+/// Without coalescing, a server with several ranges stands for as many servers, each with its own connections.
+bool simulates_more_servers(const ClientHello& hello, const ClusterMap& map) {
+  return !hello.coalesce && map.ranges.size() > map.ring.size();
+}
+
 }  // namespace
 
 RouteTable::RouteTable(Transport& transport, ConnectionHandler& handler, const ClientHello& hello,
                        const ClusterMap& map)
-    : transport_(transport), handler_(handler), hello_(hello) {
+    : transport_(transport),
+      handler_(handler),
+      hello_(hello),
+      uses_all_threads_((to_underlying(hello.client) & kToolClientBit) != 0 || simulates_more_servers(hello, map)) {
   adopt_map(map);
+}
+
+void RouteTable::connect_to_all_threads() {
+  if (!std::exchange(uses_all_threads_, true)) adopt_map(ClusterMap(map_));
+}
+
+void RouteTable::select_sole_threads(const ClusterMap& map) {
+  std::map<ServerId, std::vector<uint32_t>> held_ranges;
+  for (const ServerId spare : list_spares(map)) held_ranges[spare];
+  for (uint32_t index = 0; index < map.ranges.size(); ++index) {
+    for (const ServerId member : map.ranges[index].members) held_ranges[member].push_back(index);
+    for (const ServerId joiner : map.ranges[index].joiners) held_ranges[joiner].push_back(index);
+  }
+  std::erase_if(sole_threads_, [&](const auto& entry) { return !held_ranges.contains(entry.first); });
+  for (const auto& [server, range_indexes] : held_ranges) {
+    if (!uses_all_threads_ && !sole_threads_.contains(server))
+      sole_threads_[server] = select_client_thread(map, map.find_server(server)->info, range_indexes, hello_.client);
+  }
 }
 
 void RouteTable::adopt_map(const ClusterMap& map) {
@@ -38,7 +64,11 @@ void RouteTable::adopt_map(const ClusterMap& map) {
   // not imply equal arcs, because a rollback of etcd can undo one split before another.
   const bool has_split = !std::ranges::equal(map.ranges, map_.ranges, {}, &RangeConfig::arc, &RangeConfig::arc);
   std::map<PeerKey, Peer> unused_peers = std::exchange(peers_, {});
-  const auto obtain_peer = [&](const ServerInfo& server, uint32_t thread_index, bool is_urgent) {
+  select_sole_threads(map);
+  // Replies may be on their way over the connections that have preceded connect_to_all_threads().
+  for (const auto& [server, thread_index] : sole_threads_) peers_.insert(unused_peers.extract({server, thread_index}));
+  const auto obtain_peer = [&](const ServerInfo& server, uint32_t preferred_thread_index, bool is_urgent) {
+    const uint32_t thread_index = uses_all_threads_ ? preferred_thread_index : sole_threads_.at(server.id);
     const PeerKey key{server.id, thread_index};
     peers_.insert(unused_peers.extract(key));  // Pointers to the peer stay valid.
     const auto [position, is_new] = peers_.try_emplace(key);
@@ -85,7 +115,7 @@ void RouteTable::adopt_map(const ClusterMap& map) {
       Route& route = routes[range_index];
       route.group_index = groups_.size();
       route.group_gateway = {static_cast<uint32_t>(std::ranges::find(members, plan.gateway) - members.begin()),
-                             plan.thread_index};
+                             group.gateway->endpoint.thread_index};
       if (route.members.front() != group.gateway) continue;
       if (!group.headed_range_index || !route.sharing_end_time) group.headed_range_index = range_index;
     }
@@ -185,7 +215,7 @@ void RouteTable::mark_open(ConnectionId connection) {
 
 bool RouteTable::try_abort_handshake(ConnectionId connection) {
   const auto& [peer, start_time, is_open] = connections_.at(connection);
-  if (is_open || transport_.get_time() - start_time < kFirstHandshakeTimeout) return false;
+  if (is_open || transport_.get_time() - start_time < budget_.scale_interval(kFirstHandshakeTimeout)) return false;
   if (std::exchange(peer->has_aborted_handshake, true)) return false;
   transport_.close_connection(connection);
   return true;
@@ -194,7 +224,7 @@ bool RouteTable::try_abort_handshake(ConnectionId connection) {
 bool RouteTable::remove_connection(ConnectionId connection) {
   const auto [peer, start_time, was_open] = connections_.extract(connection).mapped();
   std::erase(peer->connections, connection);
-  if (!was_open) peer->reconnect_time = transport_.get_time() + kReconnectDelay;
+  if (!was_open) peer->reconnect_time = transport_.get_time() + budget_.scale_interval(kReconnectDelay);
   if (!peer->connections.empty()) {
     peer->silence_deadline.reset();  // A probe may have been lost with this connection.
   } else if (!was_open) {
@@ -235,7 +265,8 @@ ConnectionId RouteTable::open_connection(Peer& peer) {
 }
 
 TimePoint RouteTable::draw_connect_time() {
-  const Duration period = std::max(kMinConnectPeriod, kConnectPeriodPerServer * std::ssize(map_.servers));
+  const Duration period =
+      std::max(budget_.scale_interval(kMinConnectPeriod), kConnectPeriodPerServer * std::ssize(map_.servers));
   return transport_.get_time() + Duration(transport_.generate_random() % period.count());
 }
 

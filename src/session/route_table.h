@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "session/range_index.h"
+#include "session/retry_budget.h"
 #include "wire/control_messages.h"
 #include "wire/transport.h"
 
@@ -24,6 +25,9 @@ struct RangeProgress {
 };
 
 /// A client's cluster map, and its connections to the members of each range. It connects on first use.
+///
+/// A worker connects to one thread of each server, which passes requests and replies to and from the others, so that
+/// the server's descriptors do not grow with its threads. Clients that are few and transfer much use every thread.
 class RouteTable {
  public:
   /// One thread of one server.
@@ -70,6 +74,8 @@ class RouteTable {
   [[nodiscard]] const ClientHello& get_hello() const { return hello_; }
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   [[nodiscard]] const std::shared_ptr<const RangeIndex>& get_range_index() const { return range_index_; }
+  [[nodiscard]] RetryBudget& get_budget() { return budget_; }
+  [[nodiscard]] const RetryBudget& get_budget() const { return budget_; }
   [[nodiscard]] Route& get_route(size_t range_index) { return routes_[range_index]; }
   [[nodiscard]] bool has_connection(ConnectionId connection) const { return connections_.contains(connection); }
   [[nodiscard]] Peer& get_peer(ConnectionId connection) { return *connections_.at(connection).peer; }
@@ -91,6 +97,8 @@ class RouteTable {
 
   /// Closes the connections to peers that are neither participants nor spares.
   void adopt_map(const ClusterMap& map);
+  /// From now on, sends each request to the thread that holds its range. No connection is closed.
+  void connect_to_all_threads();
   /// Prefers the head and the tail, unless `needs_gateway`. If either is silent, chooses another member as a gateway.
   /// `route` must have members.
   EntryPoint select_entry_point(Route& route, bool needs_gateway = false);
@@ -138,6 +146,7 @@ class RouteTable {
   [[nodiscard]] bool is_silent(const Peer& peer) const {
     return peer.silence_deadline && *peer.silence_deadline <= transport_.get_time();
   }
+  void select_sole_threads(const ClusterMap& map);
   void connect_peer(Peer& peer);
   bool try_start_probe(Peer& peer, Duration timeout);
   ConnectionId connect_head(Route& route);
@@ -150,10 +159,14 @@ class RouteTable {
   Transport& transport_;
   ConnectionHandler& handler_;
   ClientHello hello_;
+  RetryBudget budget_;
   ClusterMap map_;
   std::shared_ptr<const RangeIndex> range_index_;
   std::vector<Route> routes_;  // Parallel to map_.ranges.
   std::vector<Group> groups_;
+  bool uses_all_threads_;
+  /// The thread of each server's one connection. It never changes, because that would cost all clients a handshake.
+  std::map<ServerId, uint32_t> sole_threads_;
   std::map<PeerKey, Peer> peers_;
   std::unordered_map<ConnectionId, Connection> connections_;
 };

@@ -64,7 +64,9 @@ class ScriptedServerTest : public testing::Test {
   void start_server(uint64_t server_number) {
     server_ = ServerId{server_number};
     node_.emplace(transport_, memory_, file_system_,
-                  ServerNodeOptions{.info = map_.find_server(server_)->info, .manager_addresses = {"manager"}});
+                  ServerNodeOptions{.info = map_.find_server(server_)->info,
+                                    .manager_addresses = {"manager"},
+                                    .post_batch = [](uint32_t, const FrameBatch&) {}});
     transport_.advance_time(0s);
     publish_map();
     client_ = transport_.open_connection({"client"}, *node_);

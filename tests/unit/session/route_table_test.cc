@@ -1,5 +1,7 @@
 #include "session/route_table.h"
 
+#include <ranges>
+
 #include "unit/session/session_fixture.h"
 
 namespace chainps {
@@ -65,6 +67,30 @@ TEST_F(RouteTableTest, AGroupOpensNoConnectionWhenItsGatewayHeadsAnotherRange) {
     EXPECT_NE(routes_->connect_group(routes_->get_route(0)), ConnectionId{});
     EXPECT_EQ(transport_.connections.size(), 1U);
   }
+}
+
+TEST_F(RouteTableTest, AWorkerKeepsOneConnectionPerServerUntilItAsksForAllThreads) {
+  map_ = make_test_map(8);
+  map_.servers.push_back({{.id = ServerId{4}, .address = "spare"}, ServerState::kSpare});
+  for (ServerRecord& server : map_.servers) server.info.thread_count = 4;
+  for (RangeConfig& range : map_.ranges) range.thread_key = to_underlying(range.id);
+  routes_.emplace(transport_, *this, ClientHello{map_.cluster_id, ClientId{1}, /*coalesce=*/true}, map_);
+  const auto list_connections = [&] {
+    transport_.advance_time(2s);
+    connect_routes();
+    for (size_t index = 0; index < map_.ranges.size(); ++index) routes_->connect_group(routes_->get_route(index));
+    const auto ids = std::views::keys(transport_.connections);
+    return std::vector(ids.begin(), ids.end());
+  };
+  const std::vector<ConnectionId> connections = list_connections();
+  EXPECT_EQ(connections.size(), 4U);
+
+  map_.ranges[0].members[0] = ServerId{4};
+  routes_->adopt_map(map_);
+  EXPECT_EQ(list_connections(), connections);
+
+  routes_->connect_to_all_threads();
+  EXPECT_THAT(list_connections(), testing::AllOf(testing::SizeIs(4 * 4), testing::IsSupersetOf(connections)));
 }
 
 TEST_F(RouteTableTest, AGroupUsesTheThreadOfItsRangeUntilItsOwnIsConnected) {
