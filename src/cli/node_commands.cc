@@ -19,6 +19,7 @@
 #include "etcd/stop_token.h"
 #include "manager/manager_process.h"
 #include "net/address.h"
+#include "os/resources.h"
 #include "os/service_manager.h"
 #include "os/supervisor.h"
 #include "server/server_process.h"
@@ -74,8 +75,11 @@ ServerOptions& configure_server_command(CLI::App& command) {
     options->cluster.check_checkpoint_directory();
     const TerminationSignals signals;
     options->on_stop_request = [] { kill(getpid(), SIGINT); };
-    // One step of 2,000 workers that are due at once, or that a failover has stalled, is about 50 MiB per server.
-    Buffer::reserve_blocks(64 * kMiB);
+    // One step of 2,000 workers that are due at once, or that a failover has stalled, is about 50 MiB per server. The
+    // arena is resident from the start, so a small server gets a smaller one, and takes the rest from the heap.
+    const size_t limit_bytes =
+        options->memory_limit_bytes > 0 ? options->memory_limit_bytes : get_default_memory_limit();
+    Buffer::reserve_blocks(std::clamp(limit_bytes / 16, 2 * kMiB, 64 * kMiB));
     run_server(*options, signals, *grace_period);
   });
   return *options;
