@@ -2,6 +2,7 @@
 #include "base/test_hooks.h"
 #include "session/router.h"
 #include "wire/listing_messages.h"
+#include "wire/map_frames.h"
 #include "wire/sections.h"
 
 namespace chainps {
@@ -48,8 +49,11 @@ void Router::handle_frame(ConnectionId connection, Buffer frame) {
   } else if (const auto notice = decode_message<MapNotice>(frame)) {
     record_link_backlog(routes_.get_peer(connection), notice->link_backlog);
     return map_fetcher_.handle_announcement(connection, notice->version);
-  } else if (const auto update = decode_message<MapUpdate>(frame)) {
-    return handle_map_update(connection, update->map);
+  } else if (auto update = decode_message<MapUpdate>(frame)) {
+    if (update->is_delta() && update->map.version <= routes_.get_map().version) return;
+    ClusterMap map;
+    if (expand_map_update(routes_.get_map(), *std::move(update), map)) return handle_map_update(connection, map);
+    return transport_.send_frame(connection, encode_message(MapRequest{}));
   } else if (decode_message<ClientHeartbeat>(frame)) {
     return transport_.send_frame(connection, encode_message(ClientHeartbeat{}));
   } else if (const auto error = decode_message<ConnectionError>(frame)) {
