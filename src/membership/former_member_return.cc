@@ -40,7 +40,8 @@ void return_tokens(MapDecision& decision, ServerId server, const CatchUpCandidat
   const auto count_saved_copies = [&](ServerId replacement) {
     int64_t copy_count = 0;
     for (const RangeConfig& range : map.ranges) {
-      if (range.has_member(replacement) || candidates.contains({range.id, replacement})) {
+      if (range.has_member(replacement) ||
+          (range.find_former_member(replacement) != nullptr && candidates.contains({range.id, replacement}))) {
         if (!is_bug_seeded("tokens_return_after_copy")) --copy_count;
       } else if (range.has_joiner(replacement) && candidates.contains({range.id, server})) {
         ++copy_count;
@@ -48,7 +49,13 @@ void return_tokens(MapDecision& decision, ServerId server, const CatchUpCandidat
     }
     return copy_count;
   };
-  ServerId& replacement = *std::ranges::max_element(map.ring, {}, count_saved_copies);
+  std::vector<ServerId> joiners;  // No other server has a positive count.
+  for (const RangeConfig& range : map.ranges) {
+    if (!range.joiners.empty() && range.find_former_member(server) != nullptr)
+      joiners.insert(joiners.end(), range.joiners.begin(), range.joiners.end());
+  }
+  ServerId& replacement = *std::ranges::max_element(
+      map.ring, {}, [&](ServerId other) { return contains_value(joiners, other) ? count_saved_copies(other) : 0; });
   if (count_saved_copies(replacement) <= 0 || map.find_server(replacement)->state != ServerState::kServing) return;
   if (is_bug_seeded("tokens_never_return")) return;
   record_probe("tokens_returned");

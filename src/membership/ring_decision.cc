@@ -20,16 +20,41 @@ double get_memory_sufficiency(const ClusterMap& map, ServerId server, const Shar
   return std::min(1.0, limit->second * static_cast<double>(map.ring.size()) / map.replica_count);
 }
 
+/// Servers that were spares when it was made. Each choice scans only these, and fills one vacancy.
+using SpareList = std::vector<ServerRecord*>;
+
+SpareList list_spares(ClusterMap& map) {
+  SpareList spares;
+  for (ServerRecord& record : map.servers) {
+    if (record.state == ServerState::kSpare) spares.push_back(&record);
+  }
+  return spares;
+}
+
+/// Returns null if no spare is left.
+template <class GetRank>
+ServerRecord* find_best_spare(SpareList& spares, const GetRank& get_rank) {
+  std::erase_if(spares, [](const ServerRecord* record) { return record->state != ServerState::kSpare; });
+  ServerRecord* best = nullptr;
+  decltype(get_rank(*best)) best_rank{};
+  for (ServerRecord* spare : spares) {
+    const auto rank = get_rank(*spare);
+    if (best != nullptr && rank <= best_rank) continue;
+    best = spare;
+    best_rank = rank;
+  }
+  return best;
+}
+
 /// Prefers enough memory, then a server that was not slow, then the failure domain of `replaced`, in which case no
 /// other chain changes, and then a restart of it.
-ServerRecord* select_spare(ClusterMap& map, const ServerInfo& replaced, const Observations& observations) {
-  const auto best = std::ranges::max_element(map.servers, {}, [&](const ServerRecord& record) {
-    return std::tuple(record.state == ServerState::kSpare,
-                      get_memory_sufficiency(map, record.info.id, observations.share_limits),
+ServerRecord* select_spare(const ClusterMap& map, SpareList& spares, const ServerInfo& replaced,
+                           const Observations& observations) {
+  return find_best_spare(spares, [&](const ServerRecord& record) {
+    return std::tuple(get_memory_sufficiency(map, record.info.id, observations.share_limits),
                       !observations.slow_servers.contains(record.info.id),
                       record.info.failure_domain == replaced.failure_domain, classify_restart(record.info, replaced));
   });
-  return best->state == ServerState::kSpare ? &*best : nullptr;
 }
 
 /// A server that restarts after a spare has replaced it is not among these: it becomes the spare, which copies nothing.
@@ -54,12 +79,14 @@ bool has_restarted_ring_server(const ClusterMap& map, ServerId server) {
 }
 
 /// Returns the spare that is most likely a restart of `replaced`.
-ServerRecord* find_successor(ClusterMap& map, const ServerInfo& replaced) {
-  const auto get_evidence = [&](const ServerRecord& record) {
-    return record.state == ServerState::kSpare ? classify_restart(record.info, replaced) : RestartEvidence{};
-  };
-  const auto best = std::ranges::max_element(map.servers, {}, get_evidence);
-  return get_evidence(*best).may_be_restart() ? &*best : nullptr;
+ServerRecord* find_successor(SpareList& spares, const ServerInfo& replaced) {
+  const auto get_evidence = [&](const ServerRecord& record) { return classify_restart(record.info, replaced); };
+  ServerRecord* best = find_best_spare(spares, get_evidence);
+  return best != nullptr && get_evidence(*best).may_be_restart() ? best : nullptr;
+}
+
+bool has_servers_for_chain(const ClusterMap& map) {
+  return std::ranges::count(map.servers, ServerState::kServing, &ServerRecord::state) >= map.replica_count;
 }
 
 /// Whether `server` is probably starting with the rest of the cluster, and no range needs another server to serve. A
@@ -71,12 +98,11 @@ bool awaits_restart(const ClusterMap& map, const ServerInfo& server, bool has_re
            (range.rebuild && !has_recent_registration);
   };
   const auto needs_files = [&](const RangeConfig& range) {
-    return !can_use_joiner(range) && contains_value(range.list_referenced_servers(), server.id);
+    return range.refers_to(server.id) && !can_use_joiner(range);
   };
   const bool has_files = map.is_stopped(server.id) || (server.is_durable() && !map.is_removed(server.id));
-  const size_t serving_count = std::ranges::count(map.servers, ServerState::kServing, &ServerRecord::state);
   return has_files && std::ranges::any_of(map.ranges, needs_files) &&
-         (serving_count >= map.replica_count || std::ranges::none_of(map.ranges, can_use_joiner));
+         (has_servers_for_chain(map) || std::ranges::none_of(map.ranges, can_use_joiner));
 }
 
 /// Gives each position of the ring to the spare that `choose_spare(record)` returns for its server, if any.
@@ -107,16 +133,14 @@ void replace_ring_servers(MapDecision& decision, const ChooseSpare& choose_spare
 /// Returns the index in `map.ring` of the server that `spare` should replace, so that the chains span more failure
 /// domains, or use those evenly of which each holds a replica of every range.
 std::optional<size_t> find_surplus_domain_index(const ClusterMap& map, ServerId spare) {
-  const auto count_domain_servers = [&](ServerId server) {
-    return std::ranges::count_if(
-        map.ring, [&](ServerId other) { return other == server || map.share_failure_domain(server, other); });
-  };
-  const auto is_first_of_domain = [&](const ServerId& server) {
-    return std::none_of(map.ring.data(), &server, std::bind_front(&ClusterMap::share_failure_domain, &map, server));
+  std::map<std::string_view, ptrdiff_t> domain_sizes;
+  for (const ServerId server : map.ring) ++domain_sizes[map.find_server(server)->info.failure_domain];
+  const auto count_domain_servers = [&](ServerId server) -> ptrdiff_t {
+    const std::string& domain = map.find_server(server)->info.failure_domain;
+    return domain.empty() ? static_cast<ptrdiff_t>(server != spare) : domain_sizes[domain];
   };
   const ptrdiff_t peer_count = count_domain_servers(spare);
-  if (std::ranges::count_if(map.ring, is_first_of_domain) + (peer_count == 0 ? 1 : 0) > map.replica_count)
-    return std::nullopt;
+  if (count_failure_domains(map, map.ring) + (peer_count == 0 ? 1 : 0) > map.replica_count) return std::nullopt;
   const auto replaced = std::ranges::max_element(map.ring, {}, [&](ServerId server) {
     return std::pair(count_domain_servers(server), map.find_server(server)->info.starts_as_spare);
   });
@@ -148,10 +172,6 @@ std::optional<size_t> find_repeated_domain_index(const ClusterMap& map, const Se
   return gains[*best] > 0 ? std::optional<size_t>(best - map.ring.begin()) : std::nullopt;
 }
 
-bool can_shrink_ring(const ClusterMap& map) {
-  return std::ranges::count(map.servers, ServerState::kServing, &ServerRecord::state) >= map.replica_count;
-}
-
 /// Whether the ring has a server that does not serve, or some range a member that is not planned.
 bool has_substitutes(const ClusterMap& map) {
   const auto follows_plan = [](const RangeConfig& range) {
@@ -176,13 +196,14 @@ bool has_even_shares(const ClusterMap& map) {
 
 void assign_spares(MapDecision& decision, const Observations& observations) {
   ClusterMap& map = decision.map;
+  SpareList spares = list_spares(map);
   // A restarted server loads the replicas of its earlier process, and may have no memory for another share as well.
   replace_ring_servers(decision, [&](const ServerRecord& record) {
-    return record.state != ServerState::kServing ? find_successor(map, record.info) : nullptr;
+    return record.state != ServerState::kServing ? find_successor(spares, record.info) : nullptr;
   });
   replace_ring_servers(decision, [&](const ServerRecord& record) {
     ServerRecord* spare =
-        record.state != ServerState::kServing ? select_spare(map, record.info, observations) : nullptr;
+        record.state != ServerState::kServing ? select_spare(map, spares, record.info, observations) : nullptr;
     return spare != nullptr && !awaits_restart(map, record.info, observations.has_recent_registration) ? spare
                                                                                                        : nullptr;
   });
@@ -196,7 +217,7 @@ void assign_spares(MapDecision& decision, const Observations& observations) {
   };
   replace_ring_servers(decision, [&](const ServerRecord& record) {
     if (record.state != ServerState::kServing || !is_too_small(record)) return static_cast<ServerRecord*>(nullptr);
-    ServerRecord* spare = select_spare(map, record.info, observations);
+    ServerRecord* spare = select_spare(map, spares, record.info, observations);
     return spare != nullptr && !is_too_small(*spare) ? spare : nullptr;
   });
 }
@@ -240,6 +261,9 @@ void restore_failure_domains(MapDecision& decision, const Observations& observat
 
 void resize_ring(MapDecision& decision, const Observations& observations) {
   ClusterMap& map = decision.map;
+  if (observations.has_recent_registration ||
+      !std::ranges::all_of(map.ranges, std::bind_front(&ClusterMap::is_stable, &map)))
+    return;
   std::vector<ServerId> servers = list_new_servers(map);
   // At a new address, nothing may link a restarted server to its earlier process, but that is evicted while the
   // registration is recent.
@@ -249,8 +273,7 @@ void resize_ring(MapDecision& decision, const Observations& observations) {
   if (std::ranges::any_of(servers, is_registering)) return;
   std::erase_if(servers, [&](ServerId server) { return has_restarted_ring_server(map, server); });
   const bool is_plan_outdated = observations.is_map_idle && has_substitutes(map);
-  if ((servers.empty() && !map.is_balance_pending && !is_plan_outdated) || observations.has_recent_registration) return;
-  if (!std::ranges::all_of(map.ranges, std::bind_front(&ClusterMap::is_stable, &map))) return;
+  if (servers.empty() && !map.is_balance_pending && !is_plan_outdated) return;
 
   const MoveBudget budget(map, observations.share_limits);
   const double even_share = map.replica_count / static_cast<double>(map.ring.size() + servers.size());
@@ -260,7 +283,7 @@ void resize_ring(MapDecision& decision, const Observations& observations) {
     map.ring.push_back(server);
     decision.reasons.push_back(fmt::format("server {} joins the ring", map.format_names({server})));
   }
-  if (is_plan_outdated && can_shrink_ring(map)) {
+  if (is_plan_outdated && has_servers_for_chain(map)) {
     std::erase_if(map.ring, [&](ServerId server) {
       const ServerState state = map.find_server(server)->state;
       const bool is_absent = state == ServerState::kRemoved ||
@@ -298,14 +321,16 @@ bool is_settled(const ClusterMap& map) {
   if (map.ranges.empty() || map.is_balance_pending || !list_new_servers(map).empty() ||
       !std::ranges::all_of(map.ranges, has_converged))
     return false;
-  if (!can_shrink_ring(map)) return true;
-  const auto is_leaving = [&](const ServerRecord& record) {
-    return record.state != ServerState::kServing &&
-           (std::ranges::any_of(map.ranges,
-                                [&](const RangeConfig& range) { return range.has_member(record.info.id); }) ||
-            (record.is_drain_requested && contains_value(map.ring, record.info.id)));
+  if (!has_servers_for_chain(map)) return true;
+  const auto is_serving = [&](ServerId server) { return map.find_server(server)->state == ServerState::kServing; };
+  const auto has_serving_members = [&](const RangeConfig& range) {
+    return std::ranges::all_of(range.members, is_serving);
   };
-  return std::ranges::none_of(map.servers, is_leaving) && (!has_substitutes(map) || has_even_shares(map));
+  const auto is_leaving = [&](ServerId server) {
+    return !is_serving(server) && map.find_server(server)->is_drain_requested;
+  };
+  return std::ranges::all_of(map.ranges, has_serving_members) && std::ranges::none_of(map.ring, is_leaving) &&
+         (!has_substitutes(map) || has_even_shares(map));
 }
 
 }  // namespace chainps

@@ -34,6 +34,8 @@ constexpr Tolerance kSplitTolerance{0.75, kMaxShareRatio};
 constexpr double kMinSplitRatio = 0.03;
 /// The servers with which the best transfer is sought. More find fewer new links, but take longer.
 constexpr size_t kMaxPartnerCount = 12;
+/// The search ends after this many servers, of which the later ones differ least, and so can exchange least.
+constexpr size_t kMaxSearchedServerCount = 128;
 /// The cost of a link between two servers that have no other common range, relative to that of a copy.
 constexpr double kLinkWeight = 0.5;
 
@@ -302,8 +304,9 @@ class ChainPlanner {
     if (!is_sender && !rules.goal.is_below(ratio)) return std::nullopt;
     std::optional<Transfer> best;
     const auto search_partners = [&](auto entry, const auto& end) {
-      for (size_t partner_count = 0; entry != end && entry->second != outlier && partner_count < kMaxPartnerCount;
-           ++entry) {
+      size_t partner_count = 0;
+      for (size_t count = 0; entry != end && entry->second != outlier; ++entry, ++count) {
+        if (partner_count >= kMaxPartnerCount || count >= kMaxSearchedServerCount) break;
         const auto [sender, receiver] =
             is_sender ? std::pair(outlier, entry->second) : std::pair(entry->second, outlier);
         const double max_share = get_max_transfer_share(sender, receiver, rules);

@@ -134,11 +134,11 @@ bool has_shared_domains(const ClusterMap& map) {
 
 size_t count_failure_domains(const ClusterMap& map, const std::vector<ServerId>& servers) {
   std::vector<std::string_view> domains;
-  for (const ServerId server : servers) {
-    const std::string_view domain = map.find_server(server)->info.failure_domain;
-    if (domain.empty() || !contains_value(domains, domain)) domains.push_back(domain);
-  }
-  return domains.size();
+  domains.reserve(servers.size());
+  for (const ServerId server : servers) domains.push_back(map.find_server(server)->info.failure_domain);
+  const size_t unnamed_count = std::erase(domains, "");
+  std::ranges::sort(domains);
+  return unnamed_count + (std::unique(domains.begin(), domains.end()) - domains.begin());
 }
 
 bool is_awaited_member(const ClusterMap& map, const RangeConfig& range, ServerId server) {
