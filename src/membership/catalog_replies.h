@@ -22,6 +22,7 @@ class CatalogReplies {
   void send_response(ConnectionId connection, TableAction action, const TableResponse& response);
   /// Call it after the map or a heartbeat has changed.
   void send_stored_responses();
+  [[nodiscard]] bool has_responses() const { return !responses_.empty(); }
   /// Returns the age of the oldest unsent response, or 0.
   [[nodiscard]] Duration get_longest_wait() const {
     return responses_.empty() ? Duration{} : transport_.get_time() - responses_.front().start_time;

@@ -18,11 +18,10 @@ MapVersion get_adopted_version(const ServerView& server) { return server.threads
 
 /// A data directory is locked, so a later process on it has replaced `server`, even at another address. Delayed
 /// heartbeats make an earlier process look alive too, but that one cannot have adopted a map that lists `server`.
-bool is_data_directory_taken(const ServerViews& servers, const ServerView& server, Duration timeout, TimePoint now) {
-  return std::ranges::any_of(servers, [&](const auto& entry) {
-    const ServerView& other = entry.second;
-    return &other != &server && other.info.has_files_of(server.info) && other.is_heard_within(timeout, now) &&
-           get_adopted_version(other) >= server.first_listed_version;
+bool is_data_directory_taken(ServerIndex& index, const ServerView& server, Duration timeout, TimePoint now) {
+  return std::ranges::any_of(index.list_directory_users(server.info), [&](const ServerView* other) {
+    return other->info.has_files_of(server.info) && other->is_heard_within(timeout, now) &&
+           get_adopted_version(*other) >= server.first_listed_version;
   });
 }
 
@@ -35,7 +34,8 @@ void update_crash_witness(ServerView& server, TimePoint now) {
 }  // namespace
 
 void CrashDetector::record_votes(const SuspectList& list, TimePoint now) {
-  peer_votes_[list.manager_index] = {now, list.crash_votes};
+  PeerVotes& peer = peer_votes_[list.manager_index] = {now, list.crash_votes};
+  std::ranges::sort(peer.votes, {}, &CrashVote::server);
 }
 
 bool CrashDetector::hears_server(const ServerView& server, TimePoint now) const {
@@ -43,11 +43,10 @@ bool CrashDetector::hears_server(const ServerView& server, TimePoint now) const 
       server.threads, [&](const ThreadView& thread) { return is_thread_connected(thread, failure_timeout_, now); });
 }
 
-CrashDetector::Contact CrashDetector::get_neighbour_contact(const ServerViews& servers, ServerId server,
-                                                            TimePoint now) const {
+CrashDetector::Contact CrashDetector::get_neighbour_contact(ServerIndex& index, ServerId server, TimePoint now) const {
   Contact contact = Contact::kNoReport;
-  for (const auto& [id, neighbour] : servers) {
-    for (const ThreadView& thread : neighbour.threads) {
+  for (const ServerView* neighbour : index.list_link_reporters(server)) {
+    for (const ThreadView& thread : neighbour->threads) {
       if (!is_thread_connected(thread, failure_timeout_ / 2, now)) continue;
       for (const LinkReport& link : thread.heartbeat.links) {
         if (link.peer != server) continue;
@@ -62,27 +61,27 @@ CrashDetector::Contact CrashDetector::get_neighbour_contact(const ServerViews& s
 std::vector<CrashVote> CrashDetector::list_peer_votes(ServerId server, TimePoint now) const {
   std::vector<CrashVote> votes;
   for (const auto& [manager_index, peer] : peer_votes_) {
-    const CrashVote* vote = find_element(peer.votes, server, &CrashVote::server);
-    if (vote != nullptr && now - peer.receive_time < failure_timeout_ / 2) votes.push_back(*vote);
+    if (now - peer.receive_time >= failure_timeout_ / 2) continue;
+    const auto vote = std::ranges::lower_bound(peer.votes, server, {}, &CrashVote::server);
+    if (vote != peer.votes.end() && vote->server == server) votes.push_back(*vote);
   }
   return votes;
 }
 
-void CrashDetector::update_verdict(const ServerViews& servers, ServerView& server, bool has_current_view,
-                                   TimePoint now) {
+void CrashDetector::update_verdict(ServerIndex& index, ServerView& server, bool has_current_view, TimePoint now) {
   const ServerId id = server.info.id;
   const std::vector<CrashVote> peer_votes = list_peer_votes(id, now);
   const bool is_connected = hears_server(server, now);
   const bool is_refused = !is_connected && server.probe_state == ProbeState::kRefused;
   const bool is_replaced = !is_connected && server.probe_state == ProbeState::kWrongServer;
   const bool has_moved =
-      !is_connected && !server.is_available() && is_data_directory_taken(servers, server, failure_timeout_ / 2, now);
+      !is_connected && !server.is_available() && is_data_directory_taken(index, server, failure_timeout_ / 2, now);
   const bool has_evidence = is_refused || is_replaced || has_moved;
   if (has_evidence) update_crash_witness(server, now);
   if (!has_evidence) server.crash_doubt_time = now;
   if (!has_evidence && std::ranges::none_of(peer_votes, &CrashVote::has_evidence)) return;
 
-  const Contact neighbour_contact = get_neighbour_contact(servers, id, now);
+  const Contact neighbour_contact = get_neighbour_contact(index, id, now);
   votes_.push_back({id, has_evidence, is_connected || neighbour_contact == Contact::kHeard});
   const bool is_heard = votes_.back().is_heard || std::ranges::any_of(peer_votes, &CrashVote::is_heard);
   // A manager whose own proxy is down has evidence against every server, and receives no vote.
@@ -102,6 +101,7 @@ void CrashDetector::update_verdict(const ServerViews& servers, ServerView& serve
 void CrashDetector::update_verdicts(ServerViews& servers, MapVersion map_version, bool has_current_view,
                                     TimePoint now) {
   votes_.clear();
+  ServerIndex index(servers);
   for (auto& [id, server] : servers) {
     server.crash_reason.reset();
     if (has_current_view && !server.is_disconnected() && server.is_heard_within(failure_timeout_ / 2, now)) {
@@ -109,7 +109,7 @@ void CrashDetector::update_verdicts(ServerViews& servers, MapVersion map_version
       server.is_crash_witnessed = false;
     }
     if (server.state == ServerState::kCrashed) update_crash_witness(server, now);
-    if (server.state && !has_crashed(*server.state)) update_verdict(servers, server, has_current_view, now);
+    if (server.state && !has_crashed(*server.state)) update_verdict(index, server, has_current_view, now);
     // A heartbeat from before the crash may arrive late, but cannot name the map that has the verdict.
     server.has_outlived_verdict = server.state == ServerState::kCrashed && hears_server(server, now) &&
                                   get_adopted_version(server) >= map_version && !is_bug_seeded("final_crash_verdict");

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "membership/observations.h"
-#include "membership/server_view.h"
+#include "membership/server_index.h"
 #include "wire/manager_messages.h"
 
 namespace chainps {
@@ -43,14 +43,14 @@ class CrashDetector {
 
   struct PeerVotes {
     TimePoint receive_time;
-    std::vector<CrashVote> votes;
+    std::vector<CrashVote> votes;  // Sorted by server.
   };
 
   [[nodiscard]] bool hears_server(const ServerView& server, TimePoint now) const;
-  [[nodiscard]] Contact get_neighbour_contact(const ServerViews& servers, ServerId server, TimePoint now) const;
+  [[nodiscard]] Contact get_neighbour_contact(ServerIndex& index, ServerId server, TimePoint now) const;
   [[nodiscard]] std::vector<CrashVote> list_peer_votes(ServerId server, TimePoint now) const;
   /// Records this manager's vote and verdict on a server that the map lists as alive.
-  void update_verdict(const ServerViews& servers, ServerView& server, bool has_current_view, TimePoint now);
+  void update_verdict(ServerIndex& index, ServerView& server, bool has_current_view, TimePoint now);
 
   Duration failure_timeout_;
   bool has_peers_;

@@ -1,5 +1,7 @@
 #include "membership/failure_detector.h"
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include <algorithm>
 
 #include "base/containers.h"
@@ -64,11 +66,12 @@ std::optional<ServerFailure> find_write_failure(const ClusterMap& map, const Ser
   if (!server.is_available() || std::ranges::none_of(server.threads, has_write_error)) return std::nullopt;
   // Without disk durability, the end of a copy is the quickest repair, and most synced epochs have no replacement. But
   // a range that awaits a checkpoint can spare a participant, and gets that checkpoint only while it serves.
-  const auto is_held_up = [&](const RangeConfig& range) {
+  const auto is_held_up = [&](uint32_t range_index) {
+    const RangeConfig& range = map.ranges[range_index];
     const std::vector<ServerId> participants = range.list_participants();
     return range.is_synced() && participants.size() >= kMaxReplicaCount && contains_value(participants, server.info.id);
   };
-  if (!server.info.is_durable() && std::ranges::none_of(map.ranges, is_held_up)) return std::nullopt;
+  if (!server.info.is_durable() && std::ranges::none_of(server.range_indexes, is_held_up)) return std::nullopt;
   for (const ThreadView& thread : server.threads) {
     if (!has_write_error(thread)) continue;
     return ServerFailure{server.info.id, ServerState::kEvicted, thread.heartbeat.write_error};
@@ -153,6 +156,7 @@ bool FailureDetector::record_heartbeat(ServerHeartbeat heartbeat, ConnectionId c
   // Only thread 0 exchanges its registry. The others keep reporting the inherited one, which could seem newer for good.
   if (heartbeat.thread_index != 0) heartbeat.registry = {};
   if (heartbeat.thread_index == 0) server.relayed_registry.reset();
+  if (thread.connection != connection) connection_servers_[connection] = server.info.id;
   thread = {now, std::move(heartbeat), connection};
   const auto has_overdue_peer = [&](const LinkReport& link) {
     const auto peer = link.silence > kHeartbeatInterval ? servers_.find(link.peer) : servers_.end();
@@ -163,13 +167,12 @@ bool FailureDetector::record_heartbeat(ServerHeartbeat heartbeat, ConnectionId c
 }
 
 bool FailureDetector::record_disconnection(ConnectionId connection) {
-  for (auto& [id, server] : servers_) {
-    if (ThreadView* thread = find_element(server.threads, connection, &ThreadView::connection)) {
-      thread->is_disconnected = true;
-      return true;
-    }
-  }
-  return false;
+  const auto entry = connection_servers_.extract(connection);
+  const auto server = entry ? servers_.find(entry.mapped()) : servers_.end();
+  if (server == servers_.end()) return false;
+  for (ThreadView& thread : server->second.threads)
+    thread.is_disconnected = thread.is_disconnected || thread.connection == connection;
+  return true;
 }
 
 void FailureDetector::record_stop(const StopNotice& notice, TimePoint now) {
@@ -183,7 +186,7 @@ void FailureDetector::record_stop(const StopNotice& notice, TimePoint now) {
 }
 
 void FailureDetector::record_suspects(const SuspectList& list, TimePoint now) {
-  peer_suspects_[list.manager_index] = {now, list.suspects};
+  std::ranges::sort((peer_suspects_[list.manager_index] = {now, list.suspects}).servers);
   crashes_.record_votes(list, now);
   for (const StoredRegistryReport& report : list.registries) {
     if (const auto view = servers_.find(report.server); view != servers_.end()) view->second.relayed_registry = report;
@@ -194,16 +197,16 @@ void FailureDetector::record_probe_state(ServerId server, ProbeState state) {
   if (const auto view = servers_.find(server); view != servers_.end()) view->second.probe_state = state;
 }
 
-bool FailureDetector::needs_probe(const ServerView& server, TimePoint now) const {
+bool FailureDetector::needs_probe(ServerIndex& index, const ServerView& server, TimePoint now) const {
   if (!server.state) return server.is_heard_within(failure_timeout_, now);
   if (has_crashed(*server.state)) return false;
   // A machine that loses power leaves the connection open. Only a new one shows that its address has another server.
-  const auto has_taken_address = [&](const auto& entry) {
-    return entry.first != server.info.id && entry.second.info.address == server.info.address &&
-           entry.second.is_heard_within(failure_timeout_, now);
+  const auto has_taken_address = [&](const ServerView* other) {
+    return other != &server && other->info.address == server.info.address &&
+           other->is_heard_within(failure_timeout_, now);
   };
   return server.probe_state != ProbeState::kOpen || server.is_heard_within(report_lifetime_, now) ||
-         std::ranges::none_of(servers_, has_taken_address);
+         std::ranges::none_of(index.list_servers_at(server.info.address), has_taken_address);
 }
 
 void FailureDetector::update_crash_verdicts(TimePoint now) {
@@ -213,12 +216,16 @@ void FailureDetector::update_crash_verdicts(TimePoint now) {
 void FailureDetector::update_map(const ClusterMap& map, TimePoint now) {
   map_time_ = now;
   map_ = map;
-  for (const ServerRecord& record : map.servers) find_or_add_server(record.info, now);
+  boost::unordered_flat_map<ServerId, const ServerRecord*> records;
+  for (const ServerRecord& record : map.servers) {
+    find_or_add_server(record.info, now);
+    records.emplace(record.info.id, &record);
+  }
   index_ranges(map, servers_);
   const auto was_draining = [&](ServerId server) { return servers_.at(server).state == ServerState::kDraining; };
   if (std::ranges::none_of(map.ring, was_draining)) first_stop_drain_time_ = now;
   for (auto& [id, server] : servers_) {
-    const ServerRecord* record = map.find_server(id);
+    const ServerRecord* record = records.contains(id) ? records.at(id) : nullptr;
     const bool was_available = server.is_available();
     if (record != nullptr && !server.state) {
       registration_time_ = now;
@@ -320,20 +327,21 @@ std::vector<StoredRegistryReport> FailureDetector::list_suspected_registries(Tim
 
 size_t FailureDetector::count_suspecting_peers(ServerId server, TimePoint now) const {
   return std::ranges::count_if(peer_suspects_, [&](const auto& entry) {
-    return now - entry.second.receive_time < report_lifetime_ && contains_value(entry.second.servers, server);
+    return now - entry.second.receive_time < report_lifetime_ &&
+           std::ranges::binary_search(entry.second.servers, server);
   });
 }
 
-std::optional<ServerFailure> FailureDetector::find_silent_failure(const ServerView& server, TimePoint now) const {
+std::optional<ServerFailure> FailureDetector::find_silent_failure(ServerIndex& index, const ServerView& server,
+                                                                  TimePoint now) const {
   const Duration silence = server.get_silence_since_admission(now);
   if (!server.is_available() || silence < failure_timeout_) return std::nullopt;
   Duration timeout = (server.is_congested() ? kCongestedSilenceFactor : 1) * failure_timeout_;
   const bool is_urgent = is_catalog_stalled_ && !server.is_congested() && !is_bug_seeded("catalog_stall_is_ignored");
   const int working_factor = is_urgent ? kStalledCatalogTimeoutFactor : kWorkingServerTimeoutFactor;
-  for (const auto& [id, neighbour] : servers_) {
-    const auto link = neighbour.links.find(server.info.id);
-    if (link == neighbour.links.end() || !neighbour.is_available() || !neighbour.is_heard_within(report_lifetime_, now))
-      continue;
+  for (const ServerView* neighbour : index.list_link_reporters(server.info.id)) {
+    const auto link = neighbour->links.find(server.info.id);
+    if (link == neighbour->links.end() || !neighbour->is_working(failure_timeout_, now)) continue;
     if (link->second.silence < report_lifetime_) timeout = working_factor * failure_timeout_;
   }
   if (std::min(silence, now - cut_off_time_) < timeout || count_suspecting_peers(server.info.id, now) == 0)
@@ -376,9 +384,13 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
       .is_map_idle = now - map_time_ >= kIdleMapTimeoutFactor * failure_timeout_};
   crashes_.collect_observations(servers_, now, observations);
   const bool is_current = has_current_view(now);
+  ServerIndex index(servers_);
   AdmissionCheck admission(map, servers_, failure_timeout_, now);
-  const auto witnessed_failures =
-      is_current ? suspicion_.list_failures(map, servers_, now) : std::vector<ServerFailure>{};
+  std::map<ServerId, ServerFailure> witnessed_failures;
+  if (is_current) {
+    for (const ServerFailure& failure : suspicion_.list_failures(map, servers_, now))
+      witnessed_failures.emplace(failure.server, failure);
+  }
   for (const auto& [id, server] : servers_) {
     collect_reports(server, now, observations.reports);
     if (observations.is_map_idle && server.state != ServerState::kServing &&
@@ -387,9 +399,9 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
     if (now < server.copy_retry_time) observations.share_limits[id] = 0;
     if (const auto stop = find_stop(server)) observations.failures.push_back(*stop);
     if (is_current && !server.is_presumed_dead()) {
-      if (const ServerFailure* witnessed_failure = find_element(witnessed_failures, id, &ServerFailure::server)) {
-        observations.failures.push_back(*witnessed_failure);
-      } else if (const auto failure = find_silent_failure(server, now)) {
+      if (const auto witnessed = witnessed_failures.find(id); witnessed != witnessed_failures.end()) {
+        observations.failures.push_back(witnessed->second);
+      } else if (const auto failure = find_silent_failure(index, server, now)) {
         observations.failures.push_back(*failure);
       }
       if (const auto failure = find_write_failure(map, server)) observations.failures.push_back(*failure);

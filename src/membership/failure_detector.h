@@ -41,7 +41,7 @@ class FailureDetector {
 
   [[nodiscard]] const std::vector<CrashVote>& get_crash_votes() const { return crashes_.get_votes(); }
   /// If not, its probe must end. A later one starts with a new connection.
-  [[nodiscard]] bool needs_probe(const ServerView& server, TimePoint now) const;
+  [[nodiscard]] bool needs_probe(ServerIndex& index, const ServerView& server, TimePoint now) const;
   /// Returns the servers against which this manager is a witness.
   [[nodiscard]] std::vector<ServerId> list_suspects(TimePoint now) const;
   /// Returns the value of SuspectList::registries.
@@ -54,7 +54,7 @@ class FailureDetector {
  private:
   struct PeerSuspects {
     TimePoint receive_time;
-    std::vector<ServerId> servers;
+    std::vector<ServerId> servers;  // Sorted.
   };
 
   ServerView& find_or_add_server(const ServerInfo& info, TimePoint now);
@@ -63,7 +63,8 @@ class FailureDetector {
   [[nodiscard]] bool has_current_view(TimePoint now) const;
   [[nodiscard]] size_t count_suspecting_peers(ServerId server, TimePoint now) const;
   /// Requires another manager as a second witness.
-  [[nodiscard]] std::optional<ServerFailure> find_silent_failure(const ServerView& server, TimePoint now) const;
+  [[nodiscard]] std::optional<ServerFailure> find_silent_failure(ServerIndex& index, const ServerView& server,
+                                                                 TimePoint now) const;
   [[nodiscard]] bool is_candidate(AdmissionCheck& admission, const ServerView& server, TimePoint now) const;
   void collect_reports(const ServerView& server, TimePoint now, PhaseReports& reports) const;
 
@@ -79,6 +80,7 @@ class FailureDetector {
   Duration quarantine_limit_{};      // Lower while a range needs a server.
   ClusterMap map_;
   ServerViews servers_;
+  std::map<ConnectionId, ServerId> connection_servers_;
   CrashDetector crashes_;
   Suspicion suspicion_;
   std::map<uint32_t, PeerSuspects> peer_suspects_;

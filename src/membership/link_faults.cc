@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -79,13 +80,20 @@ auto get_eviction_rank(const ClusterMap& map, const std::vector<const ServerView
 template <class Faulty, class Confirming>
 std::optional<Link> find_witnessed_fault(const std::vector<Link>& links, const Faulty& is_faulty,
                                          const Confirming& is_confirming) {
+  std::multimap<const ServerView*, const ServerView*> confirming_reporters;  // By peer.
   for (const Link& link : links) {
-    const auto is_second_witness = [&](const Link& other) {
-      const bool is_reverse = other.reporter == link.peer && other.peer == link.reporter;
-      return (is_reverse || (other.peer == link.peer && other.reporter != link.reporter)) &&
-             is_confirming(other.health);
-    };
-    if (is_faulty(link) && std::ranges::any_of(links, is_second_witness)) return link;
+    if (is_confirming(link.health)) confirming_reporters.emplace(link.peer, link.reporter);
+  }
+  const auto list_reporters = [&](const ServerView* peer) {
+    const auto [first, last] = confirming_reporters.equal_range(peer);
+    return std::views::values(std::ranges::subrange(first, last));
+  };
+  for (const Link& link : links) {
+    const auto is_other_reporter = [&](const ServerView* reporter) { return reporter != link.reporter; };
+    const auto is_peer = [&](const ServerView* reporter) { return reporter == link.peer; };
+    if (is_faulty(link) && (std::ranges::any_of(list_reporters(link.reporter), is_peer) ||
+                            std::ranges::any_of(list_reporters(link.peer), is_other_reporter)))
+      return link;
   }
   return std::nullopt;
 }
@@ -172,6 +180,13 @@ void update_link_health(ServerViews& servers, Duration failure_timeout, TimePoin
 
 std::vector<ServerFailure> find_link_failures(const ClusterMap& map, const ServerViews& servers,
                                               Duration failure_timeout, TimePoint now) {
+  const Duration lag_limit = get_lag_limit(failure_timeout);
+  const auto has_delayed_link = [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.links, [&](const auto& link) {
+      return std::max(link.second.silence, link.second.lag) >= lag_limit;
+    });
+  };
+  if (std::ranges::none_of(servers, has_delayed_link)) return {};
   // Both ends are alive, so the link gets the time for two TCP retransmissions or a reconnection.
   const Duration link_timeout = 2 * failure_timeout;
   const std::vector<Link> links = list_links(servers, link_timeout, failure_timeout, now);
@@ -202,7 +217,6 @@ std::vector<ServerFailure> find_link_failures(const ClusterMap& map, const Serve
     return evict_side_of_cut(working_servers, *sides, *kept_end, *evicted_end);
   }
 
-  const Duration lag_limit = get_lag_limit(failure_timeout);
   const auto is_slow = [&](const LinkHealth& health) {
     return std::min(health.smoothed_lag, health.lag) >= lag_limit && !is_saturated(health);
   };

@@ -40,6 +40,22 @@ bool may_send_map(const MapPublisher& publisher, const ServerHeartbeat& heartbea
   });
 }
 
+/// Each map costs every server and client time in proportion to its size. A large cluster therefore collects the
+/// changes that can wait, such as the ends of copies, for this long: 50 ms with 100 servers, and 500 ms with 1,000.
+Duration get_map_interval(const ClusterMap& map) { return std::ssize(map.servers) / 100 * kHeartbeatInterval; }
+
+/// Whether every range serves, and will continue to.
+bool can_defer_decision(const ClusterMap& map, const Observations& observations) {
+  const auto is_available = std::bind_front(&ClusterMap::is_available, &map);
+  const auto is_serving = [&](const RangeConfig& range) {
+    return !range.members.empty() && std::ranges::all_of(range.members, is_available) &&
+           std::ranges::all_of(range.joiners, is_available);
+  };
+  const auto is_caught_up = [](const PhaseReport& report) { return report.phase == ReplicaPhase::kCaughtUp; };
+  return observations.failures.empty() && std::ranges::all_of(observations.reports, is_caught_up) &&
+         std::ranges::all_of(map.ranges, is_serving);
+}
+
 }  // namespace
 
 ManagerNode::ManagerNode(Transport& transport, ConfigStore& store, const ManagerNodeOptions& options)
@@ -57,6 +73,7 @@ ManagerNode::ManagerNode(Transport& transport, ConfigStore& store, const Manager
       tick_timer_(transport, [this] { handle_tick(); }),
       decision_timer_(transport, [this] { reconfigure_cluster(); }),
       answer_timer_(transport, [this] { answer_opened_sessions(); }),
+      catalog_timer_(transport, [this] { catalog_replies_.send_stored_responses(); }),
       registry_timer_(transport, [this] { load_registry(); }) {
   registry_timer_.fire_within(0ms);
   tick_timer_.fire_within(kHeartbeatInterval);
@@ -78,7 +95,7 @@ void ManagerNode::handle_close(ConnectionId connection, CloseReason /*reason*/) 
   channels_.remove_connection(connection);
   foreign_servers_.remove_connection(connection);
   early_heartbeats_.erase(connection);
-  if (detector_.record_disconnection(connection)) decision_timer_.fire_within(0ms);
+  if (detector_.record_disconnection(connection)) schedule_decision();
 }
 
 // Invariant: a manager takes no map, registry or report from a server before the store has told it its own cluster, and
@@ -129,10 +146,9 @@ void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heart
     const auto request = detector_.take_survey_request(heartbeat.server.id);
     if (request) transport_.send_frame(connection, encode_message(*request));
   }
-  if (detector_.record_heartbeat(std::move(heartbeat), connection, transport_.get_time()))
-    decision_timer_.fire_within(0ms);
-  catalog_replies_.send_stored_responses();
-  if (!opened_sessions_.empty()) answer_timer_.fire_within(0ms);
+  if (detector_.record_heartbeat(std::move(heartbeat), connection, transport_.get_time())) schedule_decision();
+  if (catalog_replies_.has_responses()) catalog_timer_.fire_within(get_scan_interval());
+  if (!opened_sessions_.empty()) answer_timer_.fire_within(get_scan_interval());
 }
 
 void ManagerNode::handle_message(ConnectionId connection, MapUpdate& update) {
@@ -154,12 +170,12 @@ void ManagerNode::handle_message(ConnectionId /*connection*/, const RegistryUpda
 
 void ManagerNode::handle_message(ConnectionId /*connection*/, const StopNotice& notice) {
   detector_.record_stop(notice, transport_.get_time());
-  decision_timer_.fire_within(0ms);
+  schedule_decision();
 }
 
 void ManagerNode::handle_message(ConnectionId /*connection*/, const SuspectList& list) {
   detector_.record_suspects(list, transport_.get_time());
-  decision_timer_.fire_within(0ms);
+  schedule_decision();
 }
 
 void ManagerNode::handle_message(ConnectionId connection, const MapRequest& request) {
@@ -348,7 +364,8 @@ void ManagerNode::handle_new_map(bool is_proposer) {
   recoveries_.update_map(get_map());
   update_probes();
   settled_observations_.reset();
-  decision_timer_.fire_within(0ms);
+  map_time_ = transport_.get_time();
+  schedule_decision();
   for (auto& [connection, entry] : std::exchange(early_heartbeats_, {})) {
     if (transport_.get_time() - entry.first < settings_.failure_timeout) handle_message(connection, entry.second);
   }
@@ -356,16 +373,17 @@ void ManagerNode::handle_new_map(bool is_proposer) {
 
 void ManagerNode::update_probes() {
   const ServerViews& servers = detector_.get_servers();
+  ServerIndex index(servers);
   std::erase_if(probes_, [&](const auto& entry) { return !servers.contains(entry.first); });
   for (const auto& [id, server] : servers) {
-    if (!detector_.needs_probe(server, transport_.get_time())) {
+    if (!detector_.needs_probe(index, server, transport_.get_time())) {
       probes_.erase(id);
       detector_.record_probe_state(id, ProbeState::kUnknown);
       continue;
     }
     probes_.try_emplace(id, transport_, server.info, [this, server = id](ProbeState state) {
       detector_.record_probe_state(server, state);
-      decision_timer_.fire_within(0ms);
+      schedule_decision();
     });
   }
 }
@@ -377,7 +395,12 @@ bool ManagerNode::can_reconfigure() const {
   return publisher_.can_propose() && is_up_to_date(has_newer_map) && check_lost_cluster().is_ok();
 }
 
+void ManagerNode::schedule_decision() {
+  decision_timer_.fire_within(std::max<Duration>(decision_time_ + get_scan_interval() - transport_.get_time(), 0s));
+}
+
 void ManagerNode::reconfigure_cluster() {
+  decision_time_ = transport_.get_time();
   detector_.update_crash_verdicts(transport_.get_time());
   if (publisher_.get_fence())
     publisher_.advance_recovery(detector_.get_servers(), foreign_servers_.list_replaced_threads());
@@ -393,6 +416,8 @@ void ManagerNode::reconfigure_cluster() {
   if (observations.failures.empty() && detector_.is_witness(transport_.get_time()))
     observations.failures = progress_.list_failures();
   if (observations == settled_observations_) return;
+  if (transport_.get_time() - map_time_ < get_map_interval(get_map()) && can_defer_decision(get_map(), observations))
+    return;
   if (auto decision = decide_map(get_map(), observations, settings_)) {
     publisher_.propose_map(std::move(*decision));
   } else {

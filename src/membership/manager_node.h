@@ -80,6 +80,9 @@ class ManagerNode : public ConnectionHandler {
   [[nodiscard]] bool can_reconfigure() const;
   /// See Observations::checkpoint_map_version.
   [[nodiscard]] MapVersion get_checkpoint_map_version() const;
+  /// The least time between two passes over all servers that heartbeats cause, so that their total cost stays linear.
+  [[nodiscard]] Duration get_scan_interval() const { return std::ssize(detector_.get_servers()) / 100 * 1ms; }
+  void schedule_decision();
   void reconfigure_cluster();
   Status propose_server_action(const ServerActionRequest& request);
   void answer_opened_sessions();
@@ -113,7 +116,9 @@ class ManagerNode : public ConnectionHandler {
   DropCompleter drop_completer_{transport_, registry_, get_map()};
   std::map<ServerId, LivenessProbe> probes_;
   std::optional<Observations> settled_observations_;  // These need no change to the current map.
-  std::set<ServerId> servers_to_stop_;                // Each gets a StopRequest in answer to its next heartbeat.
+  TimePoint decision_time_;
+  TimePoint map_time_;
+  std::set<ServerId> servers_to_stop_;  // Each gets a StopRequest in answer to its next heartbeat.
   std::deque<OpenedSession> opened_sessions_;
   CheckpointStatus checkpoint_;
   TimePoint checkpoint_time_;
@@ -122,6 +127,7 @@ class ManagerNode : public ConnectionHandler {
   Timer tick_timer_;
   Timer decision_timer_;
   Timer answer_timer_;
+  Timer catalog_timer_;
   Timer registry_timer_;
 };
 

@@ -1,7 +1,9 @@
 #include "membership/move_budget.h"
 
 #include <cmath>
+#include <set>
 
+#include "membership/server_index.h"
 #include "rows/memory_source.h"
 
 namespace chainps {
@@ -21,17 +23,31 @@ int compute_max_copy_count(const ClusterMap& map) {
   return std::max(kMaxCopiesPerServer, static_cast<int>(replicas_per_server) / kMaxCopyRoundCount);
 }
 
-/// Returns the share of the ring that `server` holds or has in the files of an earlier process, or 0 without such
-/// files.
-double compute_inherited_share(const ClusterMap& map, ServerId server) {
-  double share = 0;
-  bool has_files = false;
-  for (const RangeConfig& range : map.ranges) {
-    const bool is_inherited = map.has_inherited_replica(server, range);
-    if (is_inherited || range.has_member(server) || range.has_joiner(server)) share += range.arc.get_share();
-    has_files = has_files || is_inherited;
+/// Returns, for each server with the files of an earlier process, the share of the ring that it holds or has in those.
+std::map<ServerId, double> compute_inherited_shares(const ClusterMap& map, const ServerViews& servers) {
+  std::map<ServerId, double> shares;
+  ServerIndex index(servers);
+  std::vector<std::set<ServerId>> heirs(map.ranges.size());
+  for (size_t range_index = 0; range_index < map.ranges.size(); ++range_index) {
+    const RangeConfig& range = map.ranges[range_index];
+    const auto add_heirs = [&](ServerId writer) {
+      if (!map.has_crashed(writer)) return;
+      for (const ServerView* user : index.list_directory_users(map.find_server(writer)->info)) {
+        if (user->is_available() && map.has_inherited_replica(user->info.id, range) &&
+            heirs[range_index].insert(user->info.id).second)
+          shares[user->info.id] += range.arc.get_share();
+      }
+    };
+    std::ranges::for_each(range.members, add_heirs);
+    std::ranges::for_each(range.former_members, add_heirs, &FormerMember::server);
   }
-  return has_files ? share : 0;
+  for (size_t range_index = 0; range_index < map.ranges.size() && !shares.empty(); ++range_index) {
+    for (const ServerId server : map.ranges[range_index].list_participants()) {
+      if (shares.contains(server) && !heirs[range_index].contains(server))
+        shares[server] += map.ranges[range_index].arc.get_share();
+    }
+  }
+  return shares;
 }
 
 }  // namespace
@@ -56,6 +72,7 @@ ShareLimits compute_share_limits(const ClusterMap& map, const ServerViews& serve
   ShareLimits limits;
   if (total_bytes == 0) return limits;
   const double share_per_byte = kMaxPlannedMemoryFraction * total_share / static_cast<double>(total_bytes);
+  std::optional<std::map<ServerId, double>> inherited_shares;
   for (const auto& [id, server] : servers) {
     const ServerHeartbeat& heartbeat = server.threads.front().heartbeat;
     double limit = share_per_byte * static_cast<double>(heartbeat.memory_limit_bytes);
@@ -63,7 +80,8 @@ ShareLimits compute_share_limits(const ClusterMap& map, const ServerViews& serve
     if (limit < kMaxNeededShare && heartbeat.memory_limit_bytes < heartbeat.configured_memory_limit_bytes &&
         server.is_available()) {
       const double max_limit = share_per_byte * static_cast<double>(heartbeat.configured_memory_limit_bytes);
-      limit = std::clamp(compute_inherited_share(map, id) + kShareResolution, limit, max_limit);
+      if (!inherited_shares) inherited_shares = compute_inherited_shares(map, servers);
+      limit = std::clamp((*inherited_shares)[id] + kShareResolution, limit, max_limit);
     }
     if (!server.has_reported() || limit >= kMaxNeededShare) continue;
     limits[id] = std::floor(limit / kShareResolution) * kShareResolution;

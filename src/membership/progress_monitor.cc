@@ -43,9 +43,16 @@ void ProgressMonitor::update_domain_backoffs() {
   for (auto& [domain, backoff] : domain_backoffs_) backoff.elapsed_time += kHeartbeatInterval;
   std::erase_if(domain_backoffs_,
                 [](const auto& entry) { return entry.second.elapsed_time > kDomainBackoffRetention; });
+  auto known = serving_domains_.begin();
+  const auto is_known = [&](const ServerRecord& record) {
+    return record.state != ServerState::kServing ||
+           (known != serving_domains_.end() && (known++)->first == record.info.id);
+  };
+  if (std::ranges::all_of(map_.servers, is_known) && known == serving_domains_.end()) return;
   const auto previous_domains = std::exchange(serving_domains_, {});
   for (const ServerRecord& record : map_.servers) {
-    if (record.state == ServerState::kServing) serving_domains_.emplace(record.info.id, record.info.failure_domain);
+    if (record.state == ServerState::kServing)
+      serving_domains_.emplace_back(record.info.id, record.info.failure_domain);
   }
   for (const auto& [server, domain] : previous_domains) {
     const ServerRecord* record = map_.find_server(server);
@@ -68,16 +75,20 @@ std::set<std::string> ProgressMonitor::list_backoff_domains() const {
 void ProgressMonitor::handle_tick(TimePoint now) {
   std::erase_if(eviction_times_, [&](TimePoint time) { return now - time > kEvictionRetention; });
   update_servers(now);
+  summarize_servers();
   update_ranges(now);
   slow_servers_.handle_tick(now);
   update_domain_backoffs();
 }
 
 void ProgressMonitor::update_servers(TimePoint now) {
-  std::map<ServerId, ServerProgress> previous = std::exchange(heard_servers_, {});
+  // Both maps have the same order, so one pass updates the entries in place.
+  auto entry = heard_servers_.begin();
   for (const auto& [id, server] : servers_) {
     if (!server.is_heard_within(failure_timeout_ / 2, now)) continue;
-    ServerProgress& progress = heard_servers_[id] = previous[id];
+    while (entry != heard_servers_.end() && entry->first < id) entry = heard_servers_.erase(entry);
+    entry = heard_servers_.try_emplace(entry, id);
+    ServerProgress& progress = (entry++)->second;
     if (std::exchange(progress.is_available, server.is_available()) && !server.is_available())
       eviction_times_.push_back(now);
 
@@ -102,6 +113,26 @@ void ProgressMonitor::update_servers(TimePoint now) {
     progress.smoothed_disk_delay += (std::min(progress.disk_delay, failure_timeout_) - progress.smoothed_disk_delay) /
                                     (kDiskTimeConstant / kHeartbeatInterval);
   }
+  heard_servers_.erase(entry, heard_servers_.end());
+}
+
+void ProgressMonitor::summarize_servers() {
+  available_versions_.clear();
+  busy_disk_delays_.clear();
+  disk_users_.clear();
+  const auto has_slow_disk = [&](const auto& entry) { return entry.second.disk_delay >= get_slow_disk_delay(); };
+  // An idle disk is always fast.
+  const std::set<ServerId> busy_servers =
+      std::ranges::any_of(heard_servers_, has_slow_disk) ? list_busy_servers(map_) : std::set<ServerId>{};
+  for (auto& [id, progress] : heard_servers_) {
+    if (progress.is_available) available_versions_.push_back(progress.map_version);
+    progress.has_busy_disk = progress.is_available && busy_servers.contains(id);
+    if (progress.has_busy_disk) busy_disk_delays_.push_back(progress.get_compared_disk_delay());
+  }
+  std::ranges::sort(available_versions_);
+  std::ranges::sort(busy_disk_delays_);
+  if (available_versions_.size() == heard_servers_.size()) return;
+  for (const auto& [id, progress] : heard_servers_) disk_users_.emplace(servers_.at(id).info.directory_id, id);
 }
 
 void ProgressMonitor::update_ranges(TimePoint now) {
@@ -111,7 +142,8 @@ void ProgressMonitor::update_ranges(TimePoint now) {
     if (head == nullptr) continue;
     const bool has_work = head->phase == ReplicaPhase::kSyncing || head->last_index > head->applied_index;
     if (!has_work && range.joiners.empty()) continue;
-    RangeProgress& progress = busy_ranges_[range.id] = {range.list_participants(), head->applied_index, range.epoch};
+    RangeProgress& progress =
+        busy_ranges_[range.id] = {range.list_participants(), head->applied_index, range.epoch, range.arc.first};
     const RangeProgress& earlier = previous[range.id];
     if (earlier.participants != progress.participants) continue;
     progress.restart_count = earlier.restart_count + (earlier.epoch != range.epoch ? 1 : 0);
@@ -132,11 +164,9 @@ std::string ProgressMonitor::describe_map_fault(const ServerView& server, const 
   const std::string& error = std::ranges::min_element(server.threads, {}, get_adopted_version)->heartbeat.map_error;
   if (progress.map_lag < (error.empty() ? get_progress_timeout() : failure_timeout_ / 2)) return {};
   // If most servers lack the map, this manager is the faulty one.
-  int64_t vote_balance = 0;
-  for (const auto& [id, other] : heard_servers_) {
-    if (other.is_available && &other != &progress) vote_balance += other.map_version > progress.map_version ? 1 : -1;
-  }
-  if (vote_balance <= 0) return {};
+  const ptrdiff_t newer_count =
+      available_versions_.end() - std::ranges::upper_bound(available_versions_, progress.map_version);
+  if (2 * newer_count <= std::ssize(available_versions_) - (progress.is_available ? 1 : 0)) return {};
   return error.empty() ? "it adopts no new cluster map" : "it refuses the cluster map: " + error;
 }
 
@@ -146,16 +176,12 @@ std::string ProgressMonitor::describe_disk_fault(const ServerProgress& progress)
     return "it cannot store the cluster map: " + progress.store_error;
   const bool is_hung = progress.disk_delay >= (progress.is_available ? get_progress_timeout() : failure_timeout_);
   const Duration delay = is_hung ? progress.disk_delay : std::min(progress.disk_delay, progress.smoothed_disk_delay);
+  const size_t other_count = busy_disk_delays_.size() - (progress.has_busy_disk ? 1 : 0);
+  if ((!is_hung && delay < get_slow_disk_delay()) || other_count == 0) return {};
+  // If its own delay precedes that of the others' median, it is no outlier in any case.
+  if (delay < kDiskOutlierFactor * busy_disk_delays_[(other_count - 1) / 2]) return {};
   // A slow disk still makes progress, so its replacement must cost no redundancy.
-  if (!is_hung && (delay < failure_timeout_ * 2 / 5 || !map_.has_redundant_server())) return {};
-  const std::set<ServerId> busy_servers = list_busy_servers(map_);  // An idle disk is always fast.
-  std::vector<Duration> other_delays;
-  for (const auto& [id, other] : heard_servers_) {
-    if (&other == &progress || !other.is_available || !busy_servers.contains(id)) continue;
-    other_delays.push_back(std::max(other.disk_delay, other.smoothed_disk_delay));
-  }
-  std::ranges::sort(other_delays);
-  if (other_delays.empty() || delay < kDiskOutlierFactor * other_delays[(other_delays.size() - 1) / 2]) return {};
+  if (!is_hung && !map_.has_redundant_server()) return {};
   return fmt::format("an operation on its data directory takes {} ms", delay / 1ms);
 }
 
@@ -163,10 +189,10 @@ std::string ProgressMonitor::describe_disk_fault(const ServerProgress& progress)
 // same directory is soon no longer heard.
 const ServerView* ProgressMonitor::find_server_with_same_disk(const ServerView& server) const {
   if (server.is_available() || server.info.directory_id == DiskId{} || is_bug_seeded("shared_disk_id")) return nullptr;
-  for (const auto& [id, progress] : heard_servers_) {
+  const auto [first, last] = disk_users_.equal_range(server.info.directory_id);
+  for (const auto& [directory_id, id] : std::ranges::subrange(first, last)) {
     const auto other = servers_.find(id);
-    if (other == servers_.end() || id == server.info.id || other->second.is_presumed_dead()) continue;
-    if (other->second.info.directory_id == server.info.directory_id) return &other->second;
+    if (other != servers_.end() && id != server.info.id && !other->second.is_presumed_dead()) return &other->second;
   }
   return nullptr;
 }
@@ -208,7 +234,9 @@ std::optional<ServerFailure> ProgressMonitor::find_unexplained_failure() const {
   for (const auto& [id, progress] : busy_ranges_) {
     const bool is_stalled = progress.unexplained_stall >= get_progress_timeout();
     if (!is_stalled && progress.restart_count < kMaxCopyRestartCount) continue;
-    const RangeConfig* range = map_.find_range(id);
+    const size_t index = map_.find_range_index(progress.first_position);
+    const RangeConfig* range =
+        index < map_.ranges.size() && map_.ranges[index].id == id ? &map_.ranges[index] : nullptr;
     if (range == nullptr || range->list_participants() != progress.participants) continue;
     stalled_range = range;
     diagnosis = is_stalled

@@ -50,12 +50,16 @@ class ProgressMonitor {
     Duration disk_delay{};
     Duration smoothed_disk_delay{};
     bool is_available = false;
+    bool has_busy_disk = false;  // `busy_disk_delays_` has its delay.
+
+    [[nodiscard]] Duration get_compared_disk_delay() const { return std::max(disk_delay, smoothed_disk_delay); }
   };
 
   struct RangeProgress {
     std::vector<ServerId> participants;
     LogIndex applied_index{};  // Of the head.
     Epoch epoch{};
+    RingPosition first_position = 0;
     uint32_t restart_count = 0;  // New epochs with these participants. Each restarts the copies.
     Duration stall{};
     Duration unexplained_stall{};  // The end of `stall` in which nothing was queued.
@@ -68,8 +72,10 @@ class ProgressMonitor {
 
   void update_domain_backoffs();
   void update_servers(TimePoint now);
+  void summarize_servers();
   void update_ranges(TimePoint now);
   [[nodiscard]] Duration get_progress_timeout() const;
+  [[nodiscard]] Duration get_slow_disk_delay() const { return failure_timeout_ * 2 / 5; }
   [[nodiscard]] std::string describe_map_fault(const ServerView& server, const ServerProgress& progress) const;
   [[nodiscard]] std::string describe_disk_fault(const ServerProgress& progress) const;
   /// Returns another live server with the disk id of `server`, unless that is admitted already. May return null.
@@ -81,10 +87,15 @@ class ProgressMonitor {
   Duration failure_timeout_;
   SlowServerDetector slow_servers_{map_, servers_, failure_timeout_ / 2};
   std::map<ServerId, ServerProgress> heard_servers_;
+  // Summaries of `heard_servers_`, with which each of them is compared.
+  std::vector<MapVersion> available_versions_;    // Sorted.
+  std::vector<Duration> busy_disk_delays_;        // Sorted. Empty unless some disk is slow.
+  std::multimap<DiskId, ServerId> disk_users_;    // Empty unless some server awaits its admission.
   std::map<RangeId, RangeProgress> busy_ranges_;  // Those with a joiner or with pending work.
   std::deque<TimePoint> eviction_times_;          // Recent ones, by any manager, of servers that were heard.
 
-  std::map<ServerId, std::string> serving_domains_;  // The failure domain of each server that served at the last tick.
+  /// The failure domain of each server that served at the last tick, in the order of the map.
+  std::vector<std::pair<ServerId, std::string>> serving_domains_;
   /// By failure domain, because a restart may change the id, name and address of a server.
   std::map<std::string, DomainBackoff> domain_backoffs_;
 };

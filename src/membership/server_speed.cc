@@ -68,6 +68,14 @@ void SpeedSurvey::attribute_paths(const ServerViews& servers, ServerId server, S
 }
 
 std::optional<ServerSpeed> SpeedSurvey::compute_baseline(ServerId server) const {
+  // One server hardly moves the quartiles of more, and under overload each server needs a baseline at each tick.
+  constexpr size_t kMinCommonBaselineCount = 32;
+  if (speeds_.size() < kMinCommonBaselineCount) return compute_baseline_without(server);
+  if (!common_baseline_) common_baseline_ = compute_baseline_without(ServerId{});
+  return common_baseline_;
+}
+
+std::optional<ServerSpeed> SpeedSurvey::compute_baseline_without(ServerId server) const {
   std::vector<Path> paths;
   for (const auto& [ends, path] : paths_) {
     if (ends.first != server && ends.second != server) paths.push_back(path);

@@ -41,10 +41,12 @@ class SpeedSurvey {
     double loss_percent = 0;  // The highest, because only a connection with much traffic reveals it.
   };
 
+  [[nodiscard]] std::optional<ServerSpeed> compute_baseline_without(ServerId server) const;
   void add_server(const ServerView& server);
   void attribute_paths(const ServerViews& servers, ServerId server, ServerSpeed& speed) const;
 
   std::map<ServerId, ServerSpeed> speeds_;
+  mutable std::optional<ServerSpeed> common_baseline_;
   std::map<std::pair<ServerId, ServerId>, Path> paths_;  // The lower id is first.
 };
 

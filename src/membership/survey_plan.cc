@@ -18,10 +18,11 @@ bool has_silent_link(const ServerViews& servers, const ServerView& server, Durat
 
 /// Consistent hashing keeps the sample, and so its connections, nearly the same when `population` changes.
 /// `population` is sorted.
-std::vector<ServerId> draw_sample(ServerId subject, const std::vector<ServerId>& population) {
+std::vector<ServerId> draw_sample(ServerId subject, const std::vector<ServerId>& population,
+                                  size_t max_size = kSurveySampleSize) {
   std::vector<ServerId> sample;
   const size_t sample_size =
-      std::min(kSurveySampleSize, population.size() - (std::ranges::binary_search(population, subject) ? 1 : 0));
+      std::min(max_size, population.size() - (std::ranges::binary_search(population, subject) ? 1 : 0));
   while (sample.size() < sample_size) {
     const ServerId position{mix_bits(mix_bits(to_underlying(subject)) + sample.size())};
     size_t index = (std::ranges::lower_bound(population, position) - population.begin()) % population.size();
@@ -97,7 +98,10 @@ void plan_surveys(const ClusterMap& map, ServerViews& servers, Duration failure_
       }
     };
     add_peers(list_related_servers(map, servers, *subject));
-    add_peers(draw_sample(subject->info.id, holders));
+    // A server that its chains test needs few further witnesses. Finding the sides of a cut takes more.
+    const bool needs_small_sample =
+        !subject->is_available() && !subject->range_indexes.empty() && holders.size() > 2 * kSurveySampleSize;
+    add_peers(draw_sample(subject->info.id, holders, needs_small_sample ? kSurveySampleSize / 4 : kSurveySampleSize));
     if (surveys_evicted) add_peers(draw_sample(subject->info.id, evicted_servers));
   }
 }

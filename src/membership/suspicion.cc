@@ -39,8 +39,9 @@ void Suspicion::handle_tick(ServerViews& servers) {
       server.backoff_timeout -= server.backoff_timeout / (kBackoffTimeConstant / kHeartbeatInterval);
     if (server.state == ServerState::kServing) jitters.push_back(server.peak_jitter);
   }
-  std::ranges::sort(jitters);
-  median_jitter_ = jitters.empty() ? Duration{} : jitters[jitters.size() / 2];
+  const auto median = jitters.begin() + std::ssize(jitters) / 2;
+  std::ranges::nth_element(jitters, median);
+  median_jitter_ = jitters.empty() ? Duration{} : *median;
 }
 
 Duration Suspicion::get_timeout(const ServerView& server) const {
@@ -64,8 +65,10 @@ Duration Suspicion::get_eviction_timeout(const ClusterMap& map, const ServerView
                                          bool has_other_failure) const {
   if (server.is_congested()) return kCongestedSilenceFactor * max_timeout_;
   bool is_costly = map.durability == Durability::kDisk;  // A catch-up rewrites the replica's file.
-  for (const RangeConfig& range : map.ranges) {
-    if (range.members == std::vector{server.info.id} && !is_bug_seeded("sole_member_gets_short_timeout"))
+  for (const uint32_t range_index : server.range_indexes) {
+    const RangeConfig& range = map.ranges[range_index];
+    if (range.members.size() == 1 && range.has_member(server.info.id) &&
+        !is_bug_seeded("sole_member_gets_short_timeout"))
       return max_timeout_;  // It would take a rebuild.
     const bool is_participant = range.has_member(server.info.id) || range.has_joiner(server.info.id);
     is_costly = is_costly || (is_participant && count_copied_bytes(range, servers) > 0);
@@ -80,21 +83,22 @@ Duration Suspicion::get_eviction_timeout(const ClusterMap& map, const ServerView
 
 std::vector<ServerFailure> Suspicion::list_failures(const ClusterMap& map, const ServerViews& servers,
                                                     TimePoint now) const {
+  ServerIndex index(servers);
   const auto has_failed = [&](const auto& entry) {
-    return find_failure(map, servers, entry.second, /*has_other_failure=*/false, now).has_value();
+    return find_failure(map, servers, index, entry.second, /*has_other_failure=*/false, now).has_value();
   };
   std::vector<ServerFailure> failures;
   if (std::ranges::none_of(servers, has_failed)) return failures;
   for (const auto& [id, server] : servers) {
-    if (auto failure = find_failure(map, servers, server, /*has_other_failure=*/true, now))
+    if (auto failure = find_failure(map, servers, index, server, /*has_other_failure=*/true, now))
       failures.push_back(*std::move(failure));
   }
   return failures;
 }
 
 std::optional<ServerFailure> Suspicion::find_failure(const ClusterMap& map, const ServerViews& servers,
-                                                     const ServerView& server, bool has_other_failure,
-                                                     TimePoint now) const {
+                                                     ServerIndex& index, const ServerView& server,
+                                                     bool has_other_failure, TimePoint now) const {
   const Duration silence = server.get_silence_since_admission(now);
   if (!server.is_available() || server.is_presumed_dead() || silence <= kHeartbeatInterval) return std::nullopt;
   if (silence >= min_timeout_ && !is_overdue(server, now))
@@ -107,12 +111,12 @@ std::optional<ServerFailure> Suspicion::find_failure(const ClusterMap& map, cons
     };
     return now - thread.receive_time < timeout / 2 && std::ranges::any_of(thread.heartbeat.links, is_silent);
   };
-  for (const auto& [id, neighbour] : servers) {
-    if (!neighbour.is_available() || std::ranges::none_of(neighbour.threads, is_witness)) continue;
+  for (const ServerView* neighbour : index.list_link_reporters(server.info.id)) {
+    if (!neighbour->is_available() || std::ranges::none_of(neighbour->threads, is_witness)) continue;
     if (silence < max_timeout_) record_probe("early_suspicion");
     if (!is_overdue(server, now)) record_probe("joint_eviction");
     return ServerFailure{server.info.id, ServerState::kEvicted,
-                         fmt::format("silent for {} ms, also witnessed by {}", silence / 1ms, neighbour.info.name)};
+                         fmt::format("silent for {} ms, also witnessed by {}", silence / 1ms, neighbour->info.name)};
   }
   return std::nullopt;
 }

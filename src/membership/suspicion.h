@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "membership/observations.h"
-#include "membership/server_view.h"
+#include "membership/server_index.h"
 
 namespace chainps {
 
@@ -32,8 +32,8 @@ class Suspicion {
 
  private:
   [[nodiscard]] std::optional<ServerFailure> find_failure(const ClusterMap& map, const ServerViews& servers,
-                                                          const ServerView& server, bool has_other_failure,
-                                                          TimePoint now) const;
+                                                          ServerIndex& index, const ServerView& server,
+                                                          bool has_other_failure, TimePoint now) const;
   /// Returns a longer timeout if the eviction of `server` would cost more than a catch-up, and a shorter one if the map
   /// changes anyway.
   [[nodiscard]] Duration get_eviction_timeout(const ClusterMap& map, const ServerViews& servers,

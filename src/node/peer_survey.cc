@@ -44,6 +44,8 @@ void PeerSurvey::advance_test(Peer& peer) {
   const TimePoint now = transport_.get_time();
   const Duration test_age = now - peer.test_time;
   if (peer.is_test_pending && test_age >= kSurveyTimeout) peer.is_reachable = false;
+  // The transport repeats and ends a connection attempt. A restart of a slow handshake would sustain an overload.
+  if (peer.is_test_pending && peer.test_time == peer.connect_time) return;
   if (peer.is_test_pending || peer.connection == ConnectionId{}) {
     if (test_age >= kSurveyReconnectDelay) connect_peer(peer);
   } else if (now - peer.connect_time >= kSurveyConnectionLifetime) {

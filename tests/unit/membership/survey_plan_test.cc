@@ -25,8 +25,7 @@ TEST(SurveyPlanTest, AnEvictedThirdSurveysItsChainsAndASample) {
 
   const ServerViews& servers = detector.get_servers();
   for (const auto& [id, server] : servers) {
-    EXPECT_LE(server.survey_peers.size(), server.is_available() ? 5 * kSurveySampleSize : kSurveySampleSize + 4);
-    EXPECT_GE(server.survey_peers.size(), server.is_available() ? 1 : kSurveySampleSize);
+    EXPECT_LE(server.survey_peers.size(), (server.is_available() ? 2 : 1) * kSurveySampleSize);
     for (const ServerId peer : server.survey_peers) EXPECT_TRUE(servers.at(peer).survey_peers.contains(id));
     EXPECT_EQ(detector.take_survey_request(id).value().peers.size(), server.survey_peers.size());
     EXPECT_FALSE(detector.take_survey_request(id));
