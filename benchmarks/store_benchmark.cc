@@ -11,10 +11,11 @@
 #include <memory>
 #include <numeric>
 
+#include "base/check.h"
 #include "base/simd.h"
 #include "base/time.h"
 #include "base/value_check.h"
-#include "range/table_set.h"
+#include "range/stream_messages.h"
 #include "rows/row_table.h"
 #include "server/page_pool.h"
 #include "wire/sections.h"
@@ -41,7 +42,7 @@ std::vector<uint64_t> make_sequential_ids(size_t count, uint64_t first = 0) {
 
 void append_rows(RowTable& table, size_t row_count) {
   const std::vector<float> values(row_count * table.get_spec().dim);
-  table.assign_rows(make_sequential_ids(row_count, table.get_row_count()), values.data(), MissingRows::kCreate);
+  table.assign_rows(make_sequential_ids(row_count, table.get_row_count()), values.data());
 }
 
 rusage get_thread_usage() {
@@ -67,7 +68,7 @@ void benchmark_kernels() {
        {Optimizer::make_sgd(1), Optimizer::make_adagrad(1), Optimizer::make_rowwise_adagrad(1), Optimizer::make_adam(1),
         Optimizer::make_ftrl(1)}) {
     print_times(get_optimizer_name(optimizer.kind), optimizer, {}, [&](RowTable& table, std::span<float> values) {
-      table.apply_gradients(ids, values.data(), kLearningRate, MissingRows::kCreate);
+      table.apply_gradients(ids, values.data(), kLearningRate);
     });
   }
   const auto read_rows = [&](RowTable& table, std::span<float> values) { table.read_rows(ids, values.data()); };
@@ -97,8 +98,8 @@ void benchmark_lookups() {
         };
         return measure_ns(call_with_random_ids, 3'000'000 / id_count) / id_count;
       };
-      const double apply_ns = measure_row_ns(
-          [&](RowTable& table) { table.apply_gradients(ids, values.data(), kLearningRate, MissingRows::kCreate); });
+      const double apply_ns =
+          measure_row_ns([&](RowTable& table) { table.apply_gradients(ids, values.data(), kLearningRate); });
       const double read_ns = measure_row_ns([&](RowTable& table) { table.read_rows(ids, values.data()); });
       fmt::print("{:8}{:8} ids per call: apply {:5.1f}, read {:5.1f} ns per row\n", get_optimizer_name(optimizer.kind),
                  id_count, apply_ns, read_ns);
@@ -187,7 +188,8 @@ void benchmark_copy() {
   constexpr size_t kChunkRowCount = 1000;
   constexpr size_t kRowCount = 6'000'000;
   PagePool source_pool(SIZE_MAX);
-  RowTable source({"item", kDim}, source_pool);
+  RangeLog source_log(source_pool, kNoLogIndex, {.tables = {{TableId{1}, {"item", kDim}}}});
+  RowTable& source = *source_log.get_state().tables.find_table(TableId{1});
   double max_memory_ratio = 0;
   while (source.get_row_count() < kRowCount) {
     append_rows(source, kChunkRowCount);
@@ -203,14 +205,16 @@ void benchmark_copy() {
     pool.set_prefault_hint(hint_bytes);
     while (pool.get_resident_bytes() < hint_bytes) std::this_thread::sleep_for(1ms);
   });
-  auto target = std::make_unique<RowTable>(source.get_spec(), pool);
-  std::vector<std::byte> records(kChunkRowCount * source.get_record_bytes());
-  std::vector<double> import_ns(kRowCount / kChunkRowCount);
+  std::unique_ptr<RangeLog> target;
+  CHAINPS_CHECK(load_stream_message(build_begin_message({}, source_log), pool, target));
+  std::vector<double> import_ns;
   double export_ns = 0;
   const auto initial_fault_count = get_thread_usage().ru_minflt;
-  for (double& chunk_ns : import_ns) {
-    export_ns += measure_ns([&] { source.export_records(target->get_row_count(), kChunkRowCount, records.data()); });
-    chunk_ns = measure_ns([&] { target->import_records(records); });
+  for (RowScan scan; target->get_state().tables.get_row_count() < kRowCount;) {
+    Buffer message;
+    export_ns += measure_ns(
+        [&] { message = build_chunk_message({}, scan.take_chunk(source_log.get_state().tables, 32 * kKiB).value()); });
+    import_ns.push_back(measure_ns([&] { CHAINPS_CHECK(load_stream_message(message, pool, target)); }));
   }
   const auto fault_count = get_thread_usage().ru_minflt - initial_fault_count;
   const size_t byte_count = kRowCount * source.get_record_bytes();
@@ -218,7 +222,7 @@ void benchmark_copy() {
   fmt::print("prefault {:.1f} GB/s, export {:.1f} GB/s, import {:.1f} GB/s with {} page faults\n",
              hint_bytes / prefault_ns, byte_count / export_ns,
              byte_count / std::reduce(import_ns.begin(), import_ns.end()), fault_count);
-  fmt::print("import of {} rows: p99 {:.0f} us, max {:.0f} us; freeing the table: {:.0f} us\n", kChunkRowCount,
+  fmt::print("import of 32 KiB: p99 {:.0f} us, max {:.0f} us; freeing the table: {:.0f} us\n",
              import_ns[import_ns.size() * 99 / 100] / 1000, import_ns.back() / 1000,
              measure_ns([&] { target.reset(); }) / 1000);
 }

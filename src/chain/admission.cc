@@ -16,7 +16,8 @@ Admission::Admission(const ServerContext& server, const RangeConfig& config, con
       log_(log),
       replies_(replies),
       append_entry_(std::move(append_entry)),
-      memory_admission_(server, config, log, replies,
+      clock_(server, config, log, append_entry_, [this] { return memory_admission_.has_free_memory(); }),
+      memory_admission_(server, config, log, replies, clock_,
                         [this](Buffer request) { merge_or_append_request(std::move(request)); }),
       merger_(server.transport, server.limits.merge_delay, append_entry_),
       progress_time_(server.transport.get_time()) {}
@@ -27,6 +28,7 @@ void Admission::submit_request(Buffer request, bool is_synced) {
   if (const auto refusal = check_request(request)) {
     replies_.refuse_request(request, *refusal);
   } else if (is_synced) {
+    if (get_header<RequestHeader>(request).operation == Operation::kStage) clock_.advance_time();
     disk_admission_.submit_request(std::move(request));
   } else {
     hold_request(std::move(request));
@@ -42,6 +44,9 @@ std::optional<Outcome> Admission::check_request(const Buffer& request) const {
     return Outcome{ReplyCode::kInvalidRequest, std::move(status.message)};
   }
   const auto& header = get_header<RequestHeader>(request);
+  if (header.operation == Operation::kAdvanceTime) {
+    return Outcome{ReplyCode::kInvalidRequest, std::string("only the head of a range advances its time")};
+  }
   if (header.operation != Operation::kStage) return std::nullopt;
 
   const RangeState& state = log_.get_state();
@@ -92,6 +97,7 @@ bool Admission::are_commits_awaited() const {
 }
 
 void Admission::detect_stall(bool is_synced) {
+  if (is_synced) clock_.handle_tick();
   const TimePoint now = server_.transport.get_time();
   const bool is_idle = is_synced && log_.get_retained_bytes() == 0;
   if (is_idle || progress_index_ != log_.get_applied_index()) {

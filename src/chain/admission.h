@@ -7,6 +7,7 @@
 #include "chain/disk_admission.h"
 #include "chain/memory_admission.h"
 #include "chain/push_merger.h"
+#include "chain/range_clock.h"
 #include "chain/reply_path.h"
 
 namespace chainps {
@@ -37,7 +38,8 @@ class Admission {
   /// The entries stay in the log, so their repeats will be duplicates.
   void refuse_retained_entries();
 
-  /// Once the range has made no progress for a second, answers RETRY to its pending requests and to new ones.
+  /// Head only. Advances the range's time. Once the range has made no progress for a second, answers RETRY to its
+  /// pending requests and to new ones.
   void detect_stall(bool is_synced);
   /// Whether a sync() or a large push waits for the commits of the staged fragments.
   [[nodiscard]] bool are_commits_awaited() const;
@@ -55,6 +57,7 @@ class Admission {
   const RangeLog& log_;
   const ReplyPath& replies_;
   std::function<void(Buffer)> append_entry_;
+  RangeClock clock_;
   MemoryAdmission memory_admission_;
   DiskAdmission disk_admission_{server_, log_, replies_, memory_admission_};
   PushMerger merger_;

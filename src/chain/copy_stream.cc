@@ -64,7 +64,7 @@ void CopyStream::advance_stream() {
   } else if (is_copy_delayed()) {
     record_probe("copy_delayed");
     compensated_bytes_ = get_creation_credit(log_);
-  } else if (!log_.get_state().tables.is_shared()) {
+  } else {
     send_rows();
   }
 }
@@ -143,19 +143,19 @@ void CopyStream::send_rows() {
   const uint64_t credit_bytes = get_creation_credit(log_);
   while (compensated_bytes_ < credit_bytes) {
     record_probe("row_created_during_copy");
-    const size_t byte_count = send_chunk(std::min(window_->get_chunk_bytes(), credit_bytes - compensated_bytes_),
-                                         window_->get_sent_chunk_number());
-    compensated_bytes_ = byte_count == 0 ? credit_bytes : compensated_bytes_ + byte_count;
+    const auto byte_count = send_chunk(std::min(window_->get_chunk_bytes(), credit_bytes - compensated_bytes_),
+                                       window_->get_sent_chunk_number());
+    compensated_bytes_ = byte_count.value_or(0) == 0 ? credit_bytes : compensated_bytes_ + *byte_count;
   }
   while (!window_->is_full()) {
-    if (send_chunk(window_->get_chunk_bytes(), window_->get_sent_chunk_number() + 1) == 0) return end_stream();
+    if (!send_chunk(window_->get_chunk_bytes(), window_->get_sent_chunk_number() + 1)) return end_stream();
     window_->record_chunk(transport_.get_time());
   }
 }
 
-size_t CopyStream::send_chunk(size_t byte_limit, uint64_t chunk_number) {
+std::optional<size_t> CopyStream::send_chunk(size_t byte_limit, uint64_t chunk_number) {
   const auto chunk = scan_.take_chunk(log_.get_state().tables, byte_limit);
-  if (!chunk) return 0;
+  if (!chunk) return std::nullopt;
   link_->send_frame(build_chunk_message(messages_, *chunk, chunk_number));
   return chunk->get_byte_count();
 }

@@ -39,8 +39,8 @@ class CopyStream {
   [[nodiscard]] bool is_copy_delayed() const;
   void send_rows();
   void end_stream();
-  /// Returns the record bytes sent, or 0 if the joiner has every row.
-  size_t send_chunk(size_t byte_limit, uint64_t chunk_number);
+  /// Returns the record bytes sent, or nullopt if the joiner has every row.
+  std::optional<size_t> send_chunk(size_t byte_limit, uint64_t chunk_number);
 
   Transport& transport_;
   StreamStarts& starts_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "wire/sections.h"
 
 namespace chainps {
 namespace {
@@ -14,6 +15,17 @@ namespace {
 constexpr Duration kMaxMemoryDeferral = 2 * kHeartbeatInterval;
 constexpr Duration kDeferralPollInterval = 2ms;
 
+/// Whether a suspension of row creation would affect `fragment`.
+bool has_skippable_rows(const TableSet& tables, const Buffer& fragment) {
+  bool is_found = false;
+  for_each_section(fragment, [&](const Section& section) {
+    const RowTable* rows = tables.find_table(section.header.table);
+    is_found |= rows != nullptr && section.header.has_gradients() &&
+                tables.get_row_policy(section.header, *rows).on_memory_limit == MemoryLimitAction::kSkip;
+  });
+  return is_found && !tables.is_creation_suspended();
+}
+
 std::span<MemoryUsage> view_usage_report(const Buffer& message) {
   const Buffer body = get_chain_body(message);
   return {reinterpret_cast<MemoryUsage*>(body.data()), body.size() / sizeof(MemoryUsage)};
@@ -22,11 +34,12 @@ std::span<MemoryUsage> view_usage_report(const Buffer& message) {
 }  // namespace
 
 MemoryAdmission::MemoryAdmission(const ServerContext& server, const RangeConfig& config, const RangeLog& log,
-                                 const ReplyPath& replies, RequestSink handle_admitted)
+                                 const ReplyPath& replies, RangeClock& clock, RequestSink handle_admitted)
     : server_(server),
       messages_{config.id, config.epoch},
       log_(log),
       replies_(replies),
+      clock_(clock),
       handle_admitted_(std::move(handle_admitted)),
       downstream_members_(std::ranges::find(config.members, server.id) + 1, config.members.end()),
       decision_timer_(server.transport, [this] { decide_deferred_fragments(); }) {
@@ -90,9 +103,12 @@ void MemoryAdmission::decide_deferred_fragments() {
     deferred_bytes_ -= fragment.size();
     if (is_admitted) {
       admit_fragment(std::move(fragment), growth_bytes);
-    } else if (const MemberUsage fullest = find_fullest_member(); growth_bytes > fullest.usage.get_free_bytes()) {
+    } else if (const MemberUsage fullest = find_fullest_member(); growth_bytes <= fullest.usage.get_free_bytes()) {
+      replies_.refuse_request(fragment, {ReplyCode::kRetry});
+    } else if (!has_skippable_rows(log_.get_state().tables, fragment)) {
       refuse_for_memory(fragment, fullest);
     } else {
+      clock_.suspend_row_creation();
       replies_.refuse_request(fragment, {ReplyCode::kRetry});
     }
     deferred_fragments_.pop_front();
@@ -138,6 +154,12 @@ MemoryAdmission::MemberUsage MemoryAdmission::find_fullest_member() const {
     if (usage.get_free_bytes() < fullest.usage.get_free_bytes()) fullest = {member, usage};
   }
   return fullest;
+}
+
+bool MemoryAdmission::has_free_memory() const {
+  constexpr size_t kResumptionDivisor = 64;
+  const MemoryUsage usage = find_fullest_member().usage;
+  return usage.get_free_bytes() > usage.limit_bytes / kResumptionDivisor;
 }
 
 size_t MemoryAdmission::get_downstream_free_bytes() const {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "chain/range_clock.h"
 #include "chain/reply_path.h"
 
 namespace chainps {
@@ -15,13 +16,14 @@ namespace chainps {
 /// the growth that it has admitted but not yet seen acknowledged to a window: a small part of the free memory, or one
 /// fragment. A server can thus exceed its limit by about one fragment per thread that heads its ranges.
 ///
-/// A fragment that creates no row is always admitted at once.
+/// A fragment that creates no row is always admitted at once. Nor does one create rows in a table with
+/// MemoryLimitAction::kSkip once the head has logged a suspension, which it does instead of refusing it.
 class MemoryAdmission {
  public:
   using RequestSink = std::function<void(Buffer)>;
 
   MemoryAdmission(const ServerContext& server, const RangeConfig& config, const RangeLog& log, const ReplyPath& replies,
-                  RequestSink handle_admitted);
+                  RangeClock& clock, RequestSink handle_admitted);
   ~MemoryAdmission() { release_window(kMaxLogIndex); }
   MemoryAdmission(const MemoryAdmission&) = delete;
   MemoryAdmission& operator=(const MemoryAdmission&) = delete;
@@ -31,6 +33,8 @@ class MemoryAdmission {
   /// Answers RETRY to the requests that are still undecided.
   void refuse_deferred_requests();
   [[nodiscard]] size_t get_deferred_bytes() const { return deferred_bytes_; }
+  /// Head only. Whether every member has enough free memory to end a suspension of row creation.
+  [[nodiscard]] bool has_free_memory() const;
 
   /// Returns a kLogOffer or kAcknowledge with the usage report.
   [[nodiscard]] Buffer build_report_message(FrameType type, LogIndex index);
@@ -71,6 +75,7 @@ class MemoryAdmission {
   ChainMessageBuilder messages_;
   const RangeLog& log_;
   const ReplyPath& replies_;
+  RangeClock& clock_;
   RequestSink handle_admitted_;
   std::vector<ServerId> downstream_members_;
   std::deque<AdmittedGrowth> unacknowledged_growth_;

@@ -166,11 +166,6 @@ void Replica::remove_replaced_snapshots(const DataFile& final_snapshot) {
   if (synced_snapshot_.file) server_.directory.remove_replaced_snapshots(config_, synced_snapshot_.file);
 }
 
-bool Replica::separate_rows() {
-  RangeLog* log = get_log();
-  return log != nullptr && log->get_state().tables.separate_rows(server_.limits.separation_step_bytes);
-}
-
 void Replica::end_role(bool keeps_log) {
   if (head_ != nullptr) std::exchange(head_, nullptr)->refuse_held_requests();
   if (auto log = role_ && keeps_log ? role_->release_log() : nullptr) idle_log_ = std::move(log);

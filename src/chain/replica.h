@@ -46,8 +46,6 @@ class Replica {
   /// Call it after stop_serving(), once the map is stored. Removes the snapshots that precede the durable
   /// `final_snapshot` or, if that is null, the snapshot of a synced epoch.
   void remove_replaced_snapshots(const DataFile& final_snapshot);
-  /// Takes one step of separating the rows after a split. Returns whether work remains.
-  bool separate_rows();
   /// Returns the sessions whose fragments have waited since the previous call. Returns none unless this server has been
   /// the head for long enough that every live owner has connected to it.
   std::vector<SessionRecord> sweep_fragments();

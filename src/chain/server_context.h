@@ -53,7 +53,6 @@ struct ServerContext {
   DiskContext disk{.transport = transport,
                    .memory = memory,
                    .directory = directory,
-                   .separation_step_bytes = limits.separation_step_bytes,
                    .snapshot_step_bytes = limits.snapshot_step_bytes,
                    .compaction_slack_bytes = limits.compaction_slack_bytes};
 

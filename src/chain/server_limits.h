@@ -37,8 +37,8 @@ struct ServerLimits {
   /// Per range: the fragments that one loop iteration applies upstream of the tail, so that a backlog delays no
   /// heartbeat.
   size_t apply_step_bytes = kMiB;
-  /// The rows that one loop iteration examines to separate the halves of a split range.
-  size_t separation_step_bytes = 256 * kKiB;
+  /// Per thread: one loop iteration examines about this many records for expiry, and at least one partition.
+  size_t sweep_step_record_count = 4096;
   /// The row bytes that a snapshot appends to its file between two syncs.
   size_t snapshot_step_bytes = kMiB;
   /// Per range: a replica's file is compacted once it is this much larger than twice its snapshot.

@@ -36,14 +36,14 @@ void CheckpointLoader::load_sessions(const Manifest& manifest) {
   flush_requests();
 }
 
-void CheckpointLoader::load_records(const TableRecord& table, std::span<const std::byte> records) {
+void CheckpointLoader::load_records(const TableRecord& table, ImportLayout layout, std::span<const std::byte> records) {
   router_.add_table(table);
-  for_each_record(get_record_bytes(table.spec), records, [&](uint64_t id, std::span<const std::byte> record) {
+  for_each_record(get_record_bytes(table.spec, layout), records, [&](uint64_t id, std::span<const std::byte> record) {
     const size_t range_index = map_.find_range_index(get_ring_position(table.id, id));
     Batch& batch = batches_[range_index];
-    if (batch.table != table.id || batch.used_bytes + record.size() > batch.storage.size()) {
+    if (batch.table != table.id || batch.layout != layout || batch.used_bytes + record.size() > batch.storage.size()) {
       send_batch(range_index);
-      batch = {table.id, record.size(), Buffer::allocate(std::max(kBatchBytes, record.size()))};
+      batch = {table.id, layout, record.size(), Buffer::allocate(std::max(kBatchBytes, record.size()))};
     }
     std::ranges::copy(record, batch.storage.data() + batch.used_bytes);
     batch.used_bytes += record.size();
@@ -59,7 +59,7 @@ void CheckpointLoader::send_batch(size_t range_index) {
   const Batch batch = std::exchange(batches_[range_index], {});
   if (batch.used_bytes == 0) return;
   send_request(build_import_request({.arc = map_.ranges[range_index].arc}, batch.table, batch.record_bytes,
-                                    batch.storage.get_bytes().first(batch.used_bytes)),
+                                    batch.storage.get_bytes().first(batch.used_bytes), batch.layout),
                kBatchWindowCount);
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "checkpoint/manifest.h"
+#include "checkpoint/range_reader.h"
 #include "session/request_group.h"
 #include "session/router.h"
 
@@ -22,7 +22,7 @@ class CheckpointLoader {
   /// Runs a recovery whose outcome is known for each named worker, on its home range only unless the worker was active.
   /// The records on the other ranges keep it from counting as closed.
   void load_sessions(const Manifest& manifest);
-  void load_records(const TableRecord& table, std::span<const std::byte> records);
+  void load_records(const TableRecord& table, ImportLayout layout, std::span<const std::byte> records);
   /// Returns once every chain has acknowledged all that was loaded.
   void flush_requests();
 
@@ -33,6 +33,7 @@ class CheckpointLoader {
 
   struct Batch {
     TableId table{};
+    ImportLayout layout{};
     size_t record_bytes = 0;
     Buffer storage;
     size_t used_bytes = 0;

@@ -4,7 +4,7 @@
 #include "base/error.h"
 #include "base/test_hooks.h"
 #include "range/range_state.h"
-#include "range/row_scan.h"
+#include "range/stream_messages.h"
 #include "rows/heap_memory.h"
 #include "wire/chain_messages.h"
 #include "wire/record_file.h"
@@ -32,11 +32,18 @@ std::optional<Buffer> extract_request(const Buffer& frame) {
   return request;
 }
 
+bool changes_definitions(const Buffer& request) {
+  const Operation operation = get_header<RequestHeader>(request).operation;
+  return operation == Operation::kCreateTable || operation == Operation::kAdvanceTime;
+}
+
 /// Repeats what the replica did, except that it applies no push beyond the cut.
 class RangeReplay {
  public:
-  RangeReplay(const Manifest& manifest, const RowSet& pushed_rows, const RecordSink& sink)
-      : manifest_(manifest), pushed_rows_(pushed_rows), sink_(sink) {}
+  /// `final_replay` has the time and the cutoffs at the end of the file. It is needed only if there are rows.
+  RangeReplay(const Manifest& manifest, const RowSet& pushed_rows, const ImportSink& sink,
+              const RangeReplay* final_replay = nullptr)
+      : manifest_(manifest), pushed_rows_(pushed_rows), sink_(sink), final_replay_(final_replay) {}
 
   void replay_frame(const Buffer& frame) {
     require_valid_frame((get_frame_type(frame) == FrameType::kStreamBegin) == !state_, frame);
@@ -53,7 +60,7 @@ class RangeReplay {
         state_->apply_entry(frame);
         return;
       case FrameType::kStreamEnd:
-        return state_->tables.set_missing_rows(MissingRows::kCreate);
+        return state_->tables.set_copy_cursor(std::nullopt);
       case FrameType::kCheckpointStop:
         return enforce_cut();
       default:
@@ -66,9 +73,14 @@ class RangeReplay {
     for (const auto& [worker, commit] : manifest_.cut) state_->sessions.advance_commit(worker, commit);
     RowScan scan;
     while (const std::optional<RowChunk> chunk = scan.take_chunk(state_->tables, Buffer::kBlockBytes)) {
-      const Buffer records = Buffer::allocate(chunk->get_byte_count());
-      chunk->export_records(records.data());
-      if (const TableRecord* table = find_table(chunk->table)) sink_(*table, records.get_bytes());
+      const TableRecord* table = find_table(chunk->table);
+      if (table == nullptr) continue;
+      for (const RecordKind kind : kRecordKinds) {
+        for (const std::byte* record : chunk->get_records(kind)) {
+          add_output(table->id, {record, chunk->rows->get_record_bytes(kind)});
+        }
+        flush_output(*table, get_layout(kind));
+      }
     }
   }
 
@@ -79,7 +91,7 @@ class RangeReplay {
     require_valid_frame(snapshot && std::ranges::all_of(snapshot->tables, is_valid), frame);
     snapshot_ = *std::move(snapshot);
     state_ = std::make_unique<RangeState>(memory_, snapshot_);
-    state_->tables.set_missing_rows(MissingRows::kSkip);
+    state_->tables.set_copy_cursor(RowCursor{});
   }
 
   void load_fragment(const Buffer& fragment) {
@@ -99,19 +111,47 @@ class RangeReplay {
 
   void load_chunk(const Buffer& frame) {
     const TableId id = get_header<ChainHeader>(frame).table;
-    require_valid_frame(state_->tables.get_tables().contains(id), frame);
+    TableSet& tables = state_->tables;
+    const std::optional<ChunkView> chunk = view_chunk(frame, tables);
+    require_valid_frame(chunk.has_value(), frame);
     const TableRecord* table = find_table(id);
+    if (chunk->next) tables.set_copy_cursor(chunk->next);
     if (table == nullptr) return;
-    const Buffer body = get_chain_body(frame);
-    require_valid_frame(body.size() % get_record_bytes(table->spec) == 0, frame);
-    const std::byte* run_start = body.data();  // Of the rows that are final.
-    for_each_record(get_record_bytes(table->spec), body.get_bytes(),
-                    [&](uint64_t row_id, std::span<const std::byte> record) {
-                      if (!pushed_rows_.contains(get_ring_position(id, row_id))) return;
-                      state_->tables.import_records(id, record);
-                      sink_(*table, {std::exchange(run_start, record.data() + record.size()), record.data()});
-                    });
-    sink_(*table, {run_start, body.data() + body.size()});
+    const auto is_pushed = [&](uint64_t row_id) { return pushed_rows_.contains(get_ring_position(id, row_id)); };
+    if (!chunk->next) {
+      for_each_record(get_record_bytes(table->spec), chunk->records.front(), [&](uint64_t row_id, auto record) {
+        if (is_pushed(row_id)) return tables.import_plain_records(id, record);
+        output_.insert(output_.end(), record.begin(), record.end());
+      });
+      return flush_output(*table, ImportLayout::kPlainRows);
+    }
+    for (const RecordKind kind : kRecordKinds) {
+      for_each_record(tables.find_table(id)->get_record_bytes(kind), chunk->records[to_underlying(kind)],
+                      [&](uint64_t row_id, std::span<const std::byte> record) {
+                        is_pushed(row_id) ? tables.import_records(id, kind, record) : add_output(id, record);
+                      });
+      flush_output(*table, get_layout(kind));
+    }
+  }
+
+  static ImportLayout get_layout(RecordKind kind) {
+    return kind == RecordKind::kRow ? ImportLayout::kRowsWithAges : ImportLayout::kPushCounters;
+  }
+
+  /// Invariant: all copies of a range yield the same rows, whenever they scanned them. So the final cutoff decides.
+  void add_output(TableId table, std::span<const std::byte> record) {
+    const TableSet& final_tables = final_replay_->state_->tables;
+    const RowTable* rows = final_tables.find_table(table);
+    if (rows != nullptr && rows->has_expired(record.data(), get_ring_position(table, read_record_id(record.data())))) {
+      return;
+    }
+    std::byte* copy = &*output_.insert(output_.end(), record.begin(), record.end());
+    set_write_time(copy, final_tables.get_time() - read_write_time(copy));
+  }
+
+  void flush_output(const TableRecord& table, ImportLayout layout) {
+    if (!output_.empty()) sink_(table, layout, output_);
+    output_.clear();
   }
 
   /// `id` is a table of the range. Returns null if it was dropped before the checkpoint ended.
@@ -133,7 +173,9 @@ class RangeReplay {
 
   const Manifest& manifest_;
   const RowSet& pushed_rows_;
-  const RecordSink& sink_;
+  const ImportSink& sink_;
+  const RangeReplay* final_replay_;
+  std::vector<std::byte> output_;
   HeapMemory memory_;
   RangeSnapshot snapshot_;
   std::unique_ptr<RangeState> state_;
@@ -149,6 +191,9 @@ RangeReader::RangeReader(const Manifest& manifest, const RangeFile& file, ByteSo
     if (get_frame_type(frame) == FrameType::kCheckpointStop && std::exchange(is_stopped, true)) {
       last_index_ = get_header<ChainHeader>(frame).index;
     }
+    if (get_frame_type(frame) == FrameType::kStreamBegin || (request && changes_definitions(*request))) {
+      definition_frames_.push_back(frame.compact());
+    }
     if (!request || get_header<RequestHeader>(*request).operation != Operation::kStage) return;
     for_each_section(*request, [this](const Section& section) {
       for (const uint64_t id : section.ids) pushed_rows_.insert(get_ring_position(section.header.table, id));
@@ -157,11 +202,28 @@ RangeReader::RangeReader(const Manifest& manifest, const RangeFile& file, ByteSo
 }
 
 void RangeReader::read_rows(const RecordSink& sink) const {
-  RangeReplay replay(manifest_, pushed_rows_, sink);
-  for_each_frame([&](const Buffer& frame) {
+  std::vector<std::byte> plain_records;
+  read_records([&](const TableRecord& table, ImportLayout layout, std::span<const std::byte> records) {
+    if (layout == ImportLayout::kPlainRows) return sink(table, records);
+    if (layout == ImportLayout::kPushCounters) return;
+    plain_records.clear();
+    for_each_record(get_record_bytes(table.spec, layout), records, [&](uint64_t id, auto record) {
+      plain_records.insert(plain_records.end(), record.begin(), record.begin() + sizeof(id));
+      plain_records.insert(plain_records.end(), record.begin() + kRecordHeaderBytes, record.end());
+    });
+    sink(table, plain_records);
+  });
+}
+
+void RangeReader::read_records(const ImportSink& sink) const {
+  const auto replay_frame = [this](RangeReplay& replay, const Buffer& frame) {
     const bool is_entry = get_frame_type(frame) == FrameType::kRequest && frame.size() >= sizeof(RequestHeader);
     if (!is_entry || get_header<RequestHeader>(frame).index <= last_index_) replay.replay_frame(frame);
-  });
+  };
+  RangeReplay final_replay(manifest_, pushed_rows_, sink);
+  for (const Buffer& frame : definition_frames_) replay_frame(final_replay, frame);
+  RangeReplay replay(manifest_, pushed_rows_, sink, &final_replay);
+  for_each_frame([&](const Buffer& frame) { replay_frame(replay, frame); });
   replay.finish_replay();
 }
 

@@ -165,8 +165,7 @@ RangeLog* CheckpointTask::find_log(const RangeAssignment& assignment) const {
       !replica->get_config().has_member(context_.server.id)) {
     return nullptr;
   }
-  RangeLog* log = replica->get_role()->get_log();
-  return log->get_state().tables.is_shared() ? nullptr : log;
+  return replica->get_role()->get_log();
 }
 
 RangeFile CheckpointTask::describe_file(size_t index) const {

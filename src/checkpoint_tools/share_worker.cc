@@ -156,7 +156,7 @@ class ShareWorker::Job {
   }
 
   /// Passes the rows of the first intact copy to `sink`, and counts them by table. Forgets the unreadable copies.
-  std::vector<uint64_t> read_part(PartIndex part, const RecordSink& sink) {
+  std::vector<uint64_t> read_part(PartIndex part, const ImportSink& sink) {
     if (part == manifest_.ranges.size()) return {};
     while (true) {
       std::unique_lock lock(mutex_);
@@ -166,12 +166,16 @@ class ShareWorker::Job {
       std::vector<uint64_t> row_counts(manifest_.tables.size());
       bool is_in_sink = false;
       try {
-        RangeReader(manifest_, copy, open_source(file)).read_rows([&](const TableRecord& table, auto records) {
-          is_in_sink = true;
-          sink(table, records);
-          is_in_sink = false;
-          row_counts.at(&table - manifest_.tables.data()) += records.size() / get_record_bytes(table.spec);
-        });
+        RangeReader(manifest_, copy, open_source(file))
+            .read_records([&](const TableRecord& table, ImportLayout layout, auto records) {
+              is_in_sink = true;
+              sink(table, layout, records);
+              is_in_sink = false;
+              // Push counters count as the rows that take as much memory.
+              const ImportLayout row_layout = std::min(layout, ImportLayout::kRowsWithAges);
+              row_counts.at(&table - manifest_.tables.data()) +=
+                  records.size() / get_record_bytes(table.spec, row_layout);
+            });
         return row_counts;
       } catch (const Error& error) {
         if (is_in_sink || !is_file_error(error)) throw;

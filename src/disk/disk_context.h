@@ -13,7 +13,6 @@ struct DiskContext {
   MemorySource& memory;
   DataDirectory& directory;
   // See ServerLimits.
-  size_t separation_step_bytes = 0;
   size_t snapshot_step_bytes = 0;
   size_t compaction_slack_bytes = 0;
   /// A ReplicaWriter holds a copy while it compacts its file, so that only one does at a time.

@@ -15,8 +15,7 @@ uint64_t subtract_or_zero(uint64_t minuend, uint64_t subtrahend) { return minuen
 
 uint64_t count_live_bytes(const RangeLog& log) {
   const RangeState& state = log.get_state();
-  return state.tables.get_state_bytes() + state.tables.get_row_count() * sizeof(uint64_t) +
-         state.sessions.get_staged_bytes() + log.get_retained_bytes();
+  return state.tables.get_stored_bytes() + state.sessions.get_staged_bytes() + log.get_retained_bytes();
 }
 
 ReplicaWriter::ReplicaWriter(const DiskContext& disk, const Arc& arc, RangeLog& log, const ReplicaWriter* whole)
@@ -143,14 +142,13 @@ void ReplicaWriter::handle_current_sync() {
 
 void ReplicaWriter::continue_snapshot() {
   record_applied_index();
-  TableSet& tables = log_.get_state().tables;
+  const TableSet& tables = log_.get_state().tables;
   if (!fragments_.empty()) append_next_fragment();  // It may be larger than a step.
   append_fragments(disk_.snapshot_step_bytes);
-  if (!fragments_.empty() || tables.separate_rows(disk_.separation_step_bytes)) {
+  if (!fragments_.empty()) {
     compensated_bytes_ = tables.get_created_bytes();  // Credit that accumulated would be written in one step.
     // A sync is reported only if it covers new bytes. This message applies nothing while fragments are missing.
-    next_->append_frame(fragments_.empty() ? build_apply_message()
-                                           : kStoredMessages.build_message(FrameType::kStreamApply));
+    next_->append_frame(kStoredMessages.build_message(FrameType::kStreamApply));
     next_->request_sync(log_.get_last_index());
     return;
   }
@@ -162,7 +160,7 @@ void ReplicaWriter::continue_snapshot() {
   for (uint64_t row_bytes = 0; next_ && row_bytes < due_bytes;) {
     if (const auto chunk = scan_.take_chunk(tables, std::min<size_t>(step_bytes, 32 * kKiB))) {
       writer.append_frame(build_chunk_message(kStoredMessages, *chunk));
-      row_bytes += chunk->get_byte_count();
+      row_bytes += chunk->get_byte_count() > 0 ? chunk->get_byte_count() : step_bytes;  // Else it skipped many.
       copied_bytes_ += chunk->get_byte_count();
       continue;
     }
@@ -198,7 +196,7 @@ bool ReplicaWriter::is_compaction_due() const {
 
 void ReplicaWriter::compact_if_due() {
   if (get_push_limit() == 0) disk_.directory.await_free_space(/*awaits_snapshot=*/next_ || is_compaction_due());
-  if (!is_compaction_due() || disk_.compaction_token.use_count() > 1 || log_.get_state().tables.is_shared()) return;
+  if (!is_compaction_due() || disk_.compaction_token.use_count() > 1) return;
   // The entries in flight may not fit beside a snapshot that needs the whole margin, so it waits for space that is due.
   if (disk_.directory.get_budget().get_spare_bytes(count_live_bytes(log_)) == 0 &&
       disk_.directory.has_unreclaimed_files())

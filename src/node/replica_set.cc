@@ -57,7 +57,6 @@ void ReplicaSet::adopt_map(const ClusterMap& previous_map) {
       write_log("range {}: this server drops its data in map {}", to_underlying(id), server_.map.version);
   }
   has_adopted_ranges_ = !server_.map.ranges.empty();
-  separation_timer_.fire_within(0s);
 }
 
 bool ReplicaSet::advance_early_save() {
@@ -100,13 +99,18 @@ std::unique_ptr<Replica> ReplicaSet::obtain_replica(Replicas& previous, const Cl
   return std::make_unique<Replica>(server_, std::move(log));
 }
 
-void ReplicaSet::separate_rows() {
-  // In ring order, so that the parts of one range release their shared tables before the next range is copied.
-  for (const RangeConfig& config : server_.map.ranges) {
-    if (Replica* replica = find_replica(config.id); replica != nullptr && replica->separate_rows()) {
-      separation_timer_.fire_within(0s);
-      return;
-    }
+void ReplicaSet::sweep_rows() {
+  // A step takes about a quarter of this. If rows expire faster than that frees them, each step finds more of them.
+  constexpr Duration kSweepInterval = 500us;
+  auto replica = replicas_.upper_bound(swept_range_);
+  for (size_t visited_count = 0; visited_count < replicas_.size(); ++visited_count, ++replica) {
+    if (replica == replicas_.end()) replica = replicas_.begin();
+    RangeLog* log = replica->second->get_log();
+    if (log == nullptr || !log->get_state().tables.needs_sweep()) continue;
+    record_probe("rows_swept");
+    log->get_state().tables.sweep_rows(server_.limits.sweep_step_record_count);
+    swept_range_ = replica->first;
+    return sweep_timer_.fire_within(kSweepInterval);
   }
 }
 
@@ -176,6 +180,7 @@ void ReplicaSet::notify_roles(void (LinkObserver::*handler)(Link&), Link& link) 
 
 void ReplicaSet::handle_tick() {
   for (const auto& [id, replica] : replicas_) replica->handle_tick();
+  sweep_rows();
 }
 
 std::vector<WorkerId> ReplicaSet::sweep_fragments() {

@@ -19,7 +19,7 @@ inline constexpr ptrdiff_t kMaxActiveSaverCount = 32;
 class ReplicaSet {
  public:
   explicit ReplicaSet(const ServerContext& server)
-      : server_(server), separation_timer_(server.transport, [this] { separate_rows(); }) {}
+      : server_(server), sweep_timer_(server.transport, [this] { sweep_rows(); }) {}
 
   /// Follows the server's map, which has replaced `previous_map`.
   /// Returns an error if `map` makes this thread a member of a range whose rows it lacks. That can happen only to a
@@ -55,12 +55,14 @@ class ReplicaSet {
   /// Takes the replica for `config` from `previous`, splits it off from one of those, or creates it.
   std::unique_ptr<Replica> obtain_replica(Replicas& previous, const ClusterMap& previous_map,
                                           const RangeConfig& config) const;
-  void separate_rows();
+  /// Takes one step of freeing expired rows.
+  void sweep_rows();
   void route_gateway_request(Buffer request, uint32_t gateway_thread_index);
 
   const ServerContext& server_;
   Replicas replicas_;
-  Timer separation_timer_;
+  Timer sweep_timer_;
+  RangeId swept_range_{};  // The replicas take turns, from this one on.
   SessionExpiry session_expiry_{server_};
   OwnerProber owner_prober_{server_};
   bool has_adopted_ranges_ = false;

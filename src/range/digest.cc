@@ -3,12 +3,12 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "range/row_scan.h"
 
 namespace chainps {
 namespace {
 
-constexpr size_t kBatchBytes = 64 * kKiB;
-constexpr size_t kBatchesPerSlice = 16;
+constexpr size_t kSliceBytes = kMiB;
 
 uint64_t hash_metadata(const RangeState& state) {
   RangeSnapshot snapshot = state.take_snapshot();
@@ -27,28 +27,18 @@ uint64_t hash_metadata(const RangeState& state) {
 
 }  // namespace
 
-DigestReply compute_digest(const RangeState& state, const DigestCursor& cursor, ServerId server) {
-  DigestReply reply{.server = server, .next = cursor};
-  if (cursor == DigestCursor{}) reply.digest = hash_metadata(state);
-
-  const TableSet::Tables& tables = state.tables.get_tables();
-  if (const auto found = tables.find(cursor.table); found != tables.end()) {
-    const RowTable& table = *found->second;
-    const uint64_t batch_row_count = kBatchBytes / table.get_record_bytes() + 1;
-    for (size_t batch = 0; reply.next.row_index < table.get_row_count(); ++batch) {
-      if (batch == kBatchesPerSlice) return reply;
-      const uint64_t row_count = std::min(batch_row_count, table.get_row_count() - reply.next.row_index);
-      const Buffer records = Buffer::allocate(row_count * table.get_record_bytes());
-      table.export_records(reply.next.row_index, row_count, records.data());
-      reply.digest = hash_bytes(records.get_bytes(), reply.digest);
-      reply.row_count += row_count;
-      reply.next.row_index += row_count;
-    }
+Outcome compute_digest(const RangeState& state, const RowCursor& cursor, ServerId server) {
+  if (cursor == RowCursor{}) {
+    return {ReplyCode::kOk, DigestReply{.server = server, .digest = hash_metadata(state), .next = {TableId{1}}}};
   }
-  const auto next_table = tables.upper_bound(cursor.table);
-  reply.is_last = next_table == tables.end();
-  if (!reply.is_last) reply.next = {next_table->first, 0};
-  return reply;
+  RowScan scan(cursor);
+  const std::optional<RowChunk> chunk = scan.take_chunk(state.tables, kSliceBytes);
+  if (scan.is_interrupted()) return {ReplyCode::kRetry};
+  if (!chunk) return {ReplyCode::kOk, DigestReply{.server = server, .next = cursor, .is_last = true}};
+  const Buffer records = Buffer::allocate(chunk->get_byte_count());
+  chunk->export_records(records.data());
+  return {ReplyCode::kOk, DigestReply{server, hash_bytes(records.get_bytes(), to_underlying(chunk->table)),
+                                      chunk->get_records(RecordKind::kRow).size(), chunk->next}};
 }
 
 }  // namespace chainps

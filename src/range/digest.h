@@ -4,8 +4,8 @@
 
 namespace chainps {
 
-/// Hashes the slice of `state` at `cursor`. The first slice is everything but the rows; each other one is up to about
-/// a megabyte of one table's records.
-DigestReply compute_digest(const RangeState& state, const DigestCursor& cursor, ServerId server);
+/// Answers kDigest for the slice of `state` at `cursor`. The first slice is everything but the rows; each other one is
+/// up to about a megabyte of one table's records.
+Outcome compute_digest(const RangeState& state, const RowCursor& cursor, ServerId server);
 
 }  // namespace chainps

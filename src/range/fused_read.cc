@@ -70,9 +70,16 @@ void preview_fragment(const TableSet& tables, const Buffer& fragment, float* val
   });
 }
 
-bool has_conditional_write(const Buffer& fragment) {
+/// Whether only the commit decides what `fragment` does to a row, or it removes one.
+bool has_conditional_write(const TableSet& tables, const Buffer& fragment) {
   bool is_found = false;
-  for_each_section(fragment, [&](const Section& section) { is_found |= is_conditional(section.header.kind); });
+  for_each_section(fragment, [&](const Section& section) {
+    const SectionHeader& header = section.header;
+    const RowTable* rows = tables.find_table(header.table);
+    const RowAdmission admission = rows != nullptr ? tables.get_admission(header, *rows) : RowAdmission{};
+    is_found |= is_conditional(header.kind) || header.kind == SectionKind::kDelete || admission.min_push_count > 1 ||
+                admission.is_suspended;
+  });
   return is_found;
 }
 
@@ -83,7 +90,7 @@ Buffer answer_fragment(const TableSet& tables, const Buffer& fragment) {
   const bool is_next_push = request.sequence == request.commit.sequence + 1 || is_bug_seeded("fused_read_skips_push");
   if (!is_next_push || count_read_bytes(fragment) == 0) return encode_reply(fragment, {});
   // The condition is evaluated at the commit, so only the pull that follows it can show the result.
-  if (has_conditional_write(fragment)) return encode_reply(fragment, {});
+  if (has_conditional_write(tables, fragment)) return encode_reply(fragment, {});
 
   Buffer reply = tables.answer_pull(fragment);
   if (get_header<ReplyHeader>(reply).code != ReplyCode::kOk) return encode_reply(fragment, {});

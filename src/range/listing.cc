@@ -2,20 +2,22 @@
 
 #include <algorithm>
 
+#include "range/row_scan.h"
+
 namespace chainps {
 
-Outcome list_rows(const TableSet& tables, const Arc& arc, const ListRowsRequest& request) {
+Outcome list_rows(const TableSet& tables, const ListRowsRequest& request) {
   if (tables.get_dropped_tables().contains(request.table)) return {ReplyCode::kDroppedTable, request.table};
-  if (tables.is_shared()) return {ReplyCode::kRetry};  // The rows have their final indexes only after the separation.
-  const auto found = tables.get_tables().find(request.table);
-  if (found == tables.get_tables().end()) return {ReplyCode::kOk, ListRowsReply{}};
+  const RowTable* table = tables.find_table(request.table);
+  if (table == nullptr) return {ReplyCode::kOk, ListRowsReply{}};
 
-  const RowTable& table = *found->second;
-  ListRowsReply reply{.row_count = table.get_row_count(),
-                      .next_row_index = request.arc == arc ? request.first_row_index : 0};
-  const size_t max_id_count = std::min(request.max_id_count, kMaxListedIdCount);
-  while (reply.next_row_index < reply.row_count && reply.ids.size() < max_id_count) {
-    reply.ids.push_back(table.get_id(reply.next_row_index++));
+  ListRowsReply reply{.row_count = table->get_row_count()};
+  const size_t byte_limit = std::min(request.max_id_count, kMaxListedIdCount) * table->get_record_bytes();
+  const auto chunk =
+      byte_limit > 0 ? RowScan({request.table, request.first_position}).take_chunk(tables, byte_limit) : std::nullopt;
+  if (chunk && chunk->table == request.table) {
+    std::ranges::transform(chunk->get_records(RecordKind::kRow), std::back_inserter(reply.ids), read_record_id);
+    if (chunk->next.table == request.table) reply.next_position = chunk->next.position;
   }
   return {ReplyCode::kOk, std::move(reply)};
 }

@@ -5,8 +5,8 @@
 
 namespace chainps {
 
-/// Answers kListRows for the range with `arc`.
-Outcome list_rows(const TableSet& tables, const Arc& arc, const ListRowsRequest& request);
+/// Answers kListRows.
+Outcome list_rows(const TableSet& tables, const ListRowsRequest& request);
 /// Answers kListSessions.
 Outcome list_sessions(const SessionTable& sessions, const TableSet& tables, const Arc& arc);
 

@@ -32,7 +32,7 @@ class RangeLog {
   void set_follower(LogFollower* follower) { follower_ = follower; }
 
   /// One part of a split. Splitting commutes with applying an entry, so members may split at different applied indexes.
-  RangeLog(const RangeLog& whole, RangeId range, const Arc& arc)
+  RangeLog(RangeLog& whole, RangeId range, const Arc& arc)
       : state_(whole.state_, range, arc), applied_index_(whole.applied_index_) {
     for (const RetainedEntry& entry : whole.retained_) {
       Buffer part = restrict_request(entry.frame, range, arc);

@@ -36,6 +36,7 @@ RangeState::RangeState(MemorySource& memory, const RangeSnapshot& snapshot) : ta
   for (const TableRecord& record : snapshot.tables) tables.create_table(record);
   for (const TableId table : snapshot.dropped_tables) tables.drop_table(table);
   for (const AnonymousPush& push : snapshot.anonymous_pushes) tables.restore_anonymous_push(push);
+  tables.restore_time_state(snapshot.time_state);
   sessions.restore_records(snapshot.sessions, snapshot.owner_floor, snapshot.deleted_session_bounds);
 }
 
@@ -64,6 +65,9 @@ Outcome RangeState::apply_entry(const Buffer& entry, RowReservation reservation)
     case Operation::kDropTable:
       tables.drop_table(decode_body<TableId>(entry));
       break;
+    case Operation::kAdvanceTime:
+      tables.apply_time_entry(decode_body<TimeEntry>(entry));
+      break;
     case Operation::kPull:
     case Operation::kCommit:
     case Operation::kBarrier:
@@ -85,11 +89,9 @@ Buffer RangeState::answer_entry(const Buffer& entry, const Outcome& outcome, Ser
     case Operation::kBarrier:
       return encode_reply(entry, {ReplyCode::kOk, BarrierReply{sessions.find_oldest_staged_index()}});
     case Operation::kDigest:
-      if (tables.is_shared()) return encode_reply(entry, {ReplyCode::kRetry});
-      return encode_reply(entry, {ReplyCode::kOk, compute_digest(*this, decode_body<DigestCursor>(entry), server)});
+      return encode_reply(entry, compute_digest(*this, decode_body<RowCursor>(entry), server));
     case Operation::kListRows:
-      return encode_reply(entry,
-                          list_rows(tables, get_header<RequestHeader>(entry).arc, decode_body<ListRowsRequest>(entry)));
+      return encode_reply(entry, list_rows(tables, decode_body<ListRowsRequest>(entry)));
     case Operation::kListSessions:
       return encode_reply(entry, list_sessions(sessions, tables, get_header<RequestHeader>(entry).arc));
     default:
@@ -101,7 +103,8 @@ RangeSnapshot RangeState::take_snapshot() const {
   RangeSnapshot snapshot{.sessions = sessions.list_records(),
                          .owner_floor = sessions.get_owner_floor(),
                          .deleted_session_bounds = sessions.get_deleted_bounds(),
-                         .anonymous_pushes = tables.list_anonymous_pushes()};
+                         .anonymous_pushes = tables.list_anonymous_pushes(),
+                         .time_state = tables.get_time_state()};
   for (const auto& [id, table] : tables.get_tables()) snapshot.tables.push_back(tables.get_record(id));
   snapshot.dropped_tables.assign(tables.get_dropped_tables().begin(), tables.get_dropped_tables().end());
   return snapshot;

@@ -11,13 +11,14 @@ namespace chainps {
 
 /// A range's state, apart from its rows and staged fragments.
 struct RangeSnapshot {
-  static constexpr std::array kEarlierFieldCounts = {4, 5};
+  static constexpr std::array kEarlierFieldCounts = {4, 5, 6};
   std::vector<TableRecord> tables;
   std::vector<TableId> dropped_tables;
   std::vector<SessionRecord> sessions;
   OwnerNumber owner_floor = 0;
   DeletedSessionBounds deleted_session_bounds;
   std::vector<AnonymousPush> anonymous_pushes;
+  RangeTimeState time_state;
 };
 
 /// Decodes a kStreamBegin message of any format version. Returns nullopt if it is malformed.
@@ -27,8 +28,8 @@ std::optional<RangeSnapshot> decode_snapshot_message(const Buffer& message);
 class RangeState {
  public:
   explicit RangeState(MemorySource& memory, const RangeSnapshot& snapshot = {});
-  /// One part of a split. `whole` must apply no further entry.
-  RangeState(const RangeState& whole, RangeId range, const Arc& arc)
+  /// One part of a split. It takes its rows from `whole`, which must apply no further entry.
+  RangeState(RangeState& whole, RangeId range, const Arc& arc)
       : tables(whole.tables, arc), sessions(tables, reservations, whole.sessions, range, arc) {}
   RangeState(const RangeState&) = delete;
   RangeState& operator=(const RangeState&) = delete;

@@ -93,13 +93,12 @@ size_t RowReservations::compute_growth_bytes(const Buffer& fragment) const {
   for (const auto& [table, rows] : *missing_ids) {
     const auto found = reserved_rows_.find(table);
     const ReservedRows& reserved = found == reserved_rows_.end() ? no_rows : found->second;
-    const size_t reserved_count = reserved.get_row_count();
     const size_t added_count =
         std::ranges::count_if(rows.ids, [&](uint64_t id) { return !reserved.fragment_counts.contains(id); });
-    const size_t allocated_bytes =
-        compute_table_growth(table, reserved_count + added_count) - compute_table_growth(table, reserved_count);
-    // Fragments that reserved only an estimate may take the unused capacity of the last chunk first.
-    growth_bytes += std::max(allocated_bytes, added_count * tables_.find_table(table)->get_record_bytes());
+    const size_t reserved_count = reserved.get_row_count();
+    const size_t reserved_bytes = compute_table_growth(table, reserved_count);
+    growth_bytes +=
+        std::max(compute_table_growth(table, reserved_count + added_count), reserved_bytes) - reserved_bytes;
   }
   return growth_bytes;
 }
@@ -109,7 +108,9 @@ std::unique_ptr<RowReservations::IdsByTable> RowReservations::find_missing_ids(c
   bool has_unknown_table = false;
   for_each_section(fragment, [&](const Section& section) {
     const TableId table = section.header.table;
+    if (section.header.kind == SectionKind::kDelete) return;
     if (const RowTable* rows = tables_.find_table(table)) {
+      if (tables_.get_admission(section.header, *rows).is_suspended) return;
       const std::vector<uint64_t> ids = rows->list_missing_ids(section.ids);
       if (!ids.empty()) std::ranges::copy(ids, std::back_inserter((*ids_by_table)[table].ids));
     } else if (table != kPlaceholderTable && !tables_.get_dropped_tables().contains(table)) {

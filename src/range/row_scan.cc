@@ -2,20 +2,84 @@
 
 #include <algorithm>
 
+#include "rows/prefetch.h"
+
 namespace chainps {
+namespace {
+constexpr size_t kMaxSkippedRecordCount = 1 << 16;
+}
+
+size_t RowChunk::get_byte_count() const {
+  size_t byte_count = 0;
+  for (const RecordKind kind : kRecordKinds) byte_count += get_records(kind).size() * rows->get_record_bytes(kind);
+  return byte_count;
+}
+
+void RowChunk::export_records(std::byte* destination) const {
+  constexpr size_t kPrefetchDistance = 8;
+  constexpr size_t kMaxPrefetchBytes = 512;
+  for (const RecordKind kind : kRecordKinds) {
+    const std::vector<const std::byte*>& sources = get_records(kind);
+    const size_t record_bytes = rows->get_record_bytes(kind);
+    for (size_t index = 0; index < sources.size(); ++index) {
+      prefetch_bytes(sources[std::min(index + kPrefetchDistance, sources.size() - 1)],
+                     std::min(record_bytes, kMaxPrefetchBytes));
+      destination = std::copy_n(sources[index], record_bytes, destination);
+    }
+  }
+}
+
+std::span<const PositionedRecord> RowScan::peek_records(const RowChunk& chunk, RecordKind kind, RingPosition position) {
+  const RowStore* store = chunk.rows->find_store(kind);
+  SortedPartition& sorted = partitions_[to_underlying(kind)];
+  for (std::optional<RingPosition> next = position; store != nullptr && next;) {
+    const RowStore::PartitionView partition = store->view_partition(*next);
+    if (sorted.table != chunk.table || sorted.version != partition.version) {
+      sorted = {chunk.table, partition.version, partition.rows.list_records()};
+    }
+    const auto first = std::ranges::lower_bound(sorted.records, position, {}, &PositionedRecord::position);
+    if (first != sorted.records.end()) return {first, sorted.records.end()};
+    next = partition.next_position;
+  }
+  return {};
+}
+
+void RowScan::fill_chunk(RowChunk& chunk, RingPosition first_position, size_t byte_limit) {
+  auto rows = peek_records(chunk, RecordKind::kRow, first_position);
+  auto counters = peek_records(chunk, RecordKind::kPushCounter, first_position);
+  const bool may_have_expired = chunk.rows->needs_sweep();
+  size_t byte_count = 0;
+  for (size_t skipped_count = 0; !rows.empty() || !counters.empty();) {
+    const bool is_row = counters.empty() || (!rows.empty() && rows.front().position < counters.front().position);
+    const RecordKind kind = is_row ? RecordKind::kRow : RecordKind::kPushCounter;
+    std::span<const PositionedRecord>& remaining = is_row ? rows : counters;
+    const auto [position, record] = remaining.front();
+    const bool has_expired = may_have_expired && chunk.rows->has_expired(record, position);
+    const size_t record_bytes = chunk.rows->get_record_bytes(kind);
+    if (has_expired ? ++skipped_count > kMaxSkippedRecordCount
+                    : byte_count > 0 && byte_count + record_bytes > byte_limit) {
+      is_interrupted_ = is_interrupted_ || has_expired;
+      chunk.next = {chunk.table, position};
+      return;
+    }
+    if (!has_expired) {
+      chunk.records[to_underlying(kind)].push_back(record);
+      byte_count += record_bytes;
+    }
+    remaining = remaining.subspan(1);
+    if (remaining.empty() && position < UINT64_MAX) remaining = peek_records(chunk, kind, position + 1);
+  }
+  chunk.next = {TableId{to_underlying(chunk.table) + 1}};
+}
 
 std::optional<RowChunk> RowScan::take_chunk(const TableSet& tables, size_t byte_limit) {
   const TableSet::Tables& all_tables = tables.get_tables();
-  auto position = all_tables.lower_bound(current_table_);
-  for (size_t visited_count = 0; visited_count < all_tables.size(); ++visited_count, ++position) {
-    if (position == all_tables.end()) position = all_tables.begin();
-    const auto& [id, table] = *position;
-    uint64_t& next_row_index = next_row_indexes_[id];
-    const uint64_t remaining_row_count = table->get_row_count() - next_row_index;
-    if (remaining_row_count == 0) continue;
-    const uint64_t row_count = std::clamp<uint64_t>(byte_limit / table->get_record_bytes(), 1, remaining_row_count);
-    current_table_ = id;
-    return RowChunk{id, table.get(), std::exchange(next_row_index, next_row_index + row_count), row_count};
+  for (auto table = all_tables.lower_bound(cursor_.table); table != all_tables.end(); ++table) {
+    RowChunk chunk{table->first, table->second.get()};
+    fill_chunk(chunk, chunk.table == cursor_.table ? cursor_.position : 0, byte_limit);
+    if (chunk.get_byte_count() == 0 && chunk.next.table != chunk.table) continue;
+    cursor_ = chunk.next;
+    return chunk;
   }
   return std::nullopt;
 }

@@ -1,32 +1,61 @@
 #pragma once
 
-#include <map>
+#include <array>
 #include <optional>
+#include <vector>
 
 #include "range/table_set.h"
 
 namespace chainps {
 
-/// Consecutive rows of one table. Valid until the next entry is applied.
+/// All live records between two cursors, which belong to one table. Valid until the range changes.
 struct RowChunk {
   TableId table{};
   const RowTable* rows = nullptr;
-  uint64_t first_row_index = 0;
-  size_t row_count = 0;
+  std::array<std::vector<const std::byte*>, kRecordKinds.size()> records;  // By RecordKind, in ring order.
+  RowCursor next;
 
-  [[nodiscard]] size_t get_byte_count() const { return row_count * rows->get_record_bytes(); }
-  void export_records(std::byte* records) const { rows->export_records(first_row_index, row_count, records); }
+  [[nodiscard]] const std::vector<const std::byte*>& get_records(RecordKind kind) const {
+    return records[to_underlying(kind)];
+  }
+  [[nodiscard]] size_t get_byte_count() const;
+  /// Writes the rows, and then the push counters.
+  void export_records(std::byte* destination) const;
 };
 
-/// Visits each row of a live range once, in creation order, including rows and tables created during the scan.
+/// Visits the records of a live range in the order of table and ring position. That order is the same on every
+/// replica and on both sides of a split, whatever was deleted, so a cursor stays valid everywhere.
+///
+/// The scan does not return to a row that is created behind its cursor. A copy creates that row itself.
 class RowScan {
  public:
-  /// Returns up to `byte_limit` bytes of unvisited rows, but at least one row; nullopt if there is none at present.
+  RowScan() = default;
+  explicit RowScan(RowCursor cursor) : cursor_(cursor) {}
+
+  [[nodiscard]] RowCursor get_cursor() const { return cursor_; }
+  /// Returns the next records: up to `byte_limit` bytes, but at least one. Returns nullopt, without moving the cursor,
+  /// if there is none. Every call must pass the same `tables`.
+  ///
+  /// A long run of expired records ends a chunk early, possibly without any record, and sets is_interrupted().
   std::optional<RowChunk> take_chunk(const TableSet& tables, size_t byte_limit);
+  /// Whether the end of some chunk depended on what this replica had swept.
+  [[nodiscard]] bool is_interrupted() const { return is_interrupted_; }
 
  private:
-  std::map<TableId, uint64_t> next_row_indexes_;
-  TableId current_table_{};
+  /// The sorted records of one partition, which several chunks share until it changes.
+  struct SortedPartition {
+    TableId table{};
+    uint64_t version = 0;
+    std::vector<PositionedRecord> records;
+  };
+
+  /// Returns the records from `position` on of the first partition that has any.
+  std::span<const PositionedRecord> peek_records(const RowChunk& chunk, RecordKind kind, RingPosition position);
+  void fill_chunk(RowChunk& chunk, RingPosition first_position, size_t byte_limit);
+
+  RowCursor cursor_;
+  std::array<SortedPartition, kRecordKinds.size()> partitions_;
+  bool is_interrupted_ = false;
 };
 
 }  // namespace chainps

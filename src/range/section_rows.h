@@ -31,13 +31,14 @@ void for_each_section_slice(const TableSet& tables, const Buffer& request, bool 
       rows = rows.subspan(slice.found.ids.size());
       visitor(slice);
     }
+    for (size_t index = 0; !is_read && index < slices.size(); ++index) slices[index].table.finish_batch();
     slices.clear();
   };
   for_each_section(request, is_read, [&](const Section& section) {
     RowTable* table = tables.find_table(section.header.table);
     if (table == nullptr) return;
     const size_t accessed_bytes = section.header.kind == SectionKind::kRead
-                                      ? sizeof(uint64_t) + section.header.dim * sizeof(float)
+                                      ? kRecordHeaderBytes + section.header.dim * sizeof(float)
                                       : table->get_record_bytes();
     for (size_t first_row = 0; first_row < section.ids.size();) {
       const auto ids =
@@ -45,7 +46,8 @@ void for_each_section_slice(const TableSet& tables, const Buffer& request, bool 
       lookup.add_ids(*table, ids, accessed_bytes);
       slices.push_back({section, *table, first_row, {.ids = ids}});
       first_row += ids.size();
-      if (lookup.get_free_count() == 0) visit_batch();
+      // A deletion moves rows, so no later slice may be looked up before it.
+      if (lookup.get_free_count() == 0 || section.header.kind == SectionKind::kDelete) visit_batch();
     }
   });
   visit_batch();

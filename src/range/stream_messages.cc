@@ -1,6 +1,31 @@
 #include "range/stream_messages.h"
 
+#include "wire/row_records.h"
+
 namespace chainps {
+namespace {
+
+/// Starts the body of a kStreamChunk. The rows and then the push counters follow, as in rows/record.h.
+struct ChunkHeader {
+  RingPosition next_position = 0;
+  TableId next_table{};
+  uint32_t row_count = 0;
+};
+
+bool load_chunk(const Buffer& message, TableSet& tables) {
+  const TableId table = get_header<ChainHeader>(message).table;
+  const std::optional<ChunkView> chunk = view_chunk(message, tables);
+  if (!chunk) return false;
+  if (!chunk->next) {
+    tables.import_plain_records(table, chunk->records.front());
+    return true;
+  }
+  for (const RecordKind kind : kRecordKinds) tables.import_records(table, kind, chunk->records[to_underlying(kind)]);
+  if (tables.get_copy_cursor()) tables.set_copy_cursor(std::max(chunk->next, tables.get_copy_cursor()));
+  return true;
+}
+
+}  // namespace
 
 FragmentBacklog::FragmentBacklog(const RangeLog& log) : filter_(log.get_state().sessions.get_fragment_filter()) {
   std::ranges::move(log.get_state().sessions.list_fragments(), std::back_inserter(fragments_));
@@ -24,10 +49,35 @@ Buffer build_begin_message(const ChainMessageBuilder& messages, const RangeLog& 
 }
 
 Buffer build_chunk_message(const ChainMessageBuilder& messages, const RowChunk& chunk, uint64_t chunk_number) {
-  Buffer message = messages.allocate_message(FrameType::kStreamChunk, LogIndex{chunk_number}, chunk.get_byte_count());
+  Buffer message = messages.allocate_message(FrameType::kStreamChunk, LogIndex{chunk_number},
+                                             sizeof(ChunkHeader) + chunk.get_byte_count());
   get_header<ChainHeader>(message).table = chunk.table;
-  chunk.export_records(get_chain_body(message).data());
+  get_header<ChainHeader>(message).format_version = kStoredFormatVersion;
+  const Buffer body = get_chain_body(message);
+  get_header<ChunkHeader>(body) = {chunk.next.position, chunk.next.table,
+                                   static_cast<uint32_t>(chunk.get_records(RecordKind::kRow).size())};
+  chunk.export_records(body.data() + sizeof(ChunkHeader));
   return message;
+}
+
+std::optional<ChunkView> view_chunk(const Buffer& message, const TableSet& tables) {
+  const RowTable* table = tables.find_table(get_header<ChainHeader>(message).table);
+  const Buffer body = get_chain_body(message);
+  if (table == nullptr) return std::nullopt;
+  if (get_header<ChainHeader>(message).format_version == 0) {
+    if (body.size() % get_record_bytes(table->get_spec()) != 0) return std::nullopt;
+    return ChunkView{{body.get_bytes()}};
+  }
+  if (body.size() < sizeof(ChunkHeader)) return std::nullopt;
+  const auto& header = get_header<ChunkHeader>(body);
+  const std::span<const std::byte> records = body.get_bytes().subspan(sizeof(ChunkHeader));
+  const size_t row_bytes = header.row_count * table->get_record_bytes();
+  if (row_bytes > records.size() ||
+      (records.size() - row_bytes) % table->get_record_bytes(RecordKind::kPushCounter) != 0) {
+    return std::nullopt;
+  }
+  return ChunkView{{records.first(row_bytes), records.subspan(row_bytes)},
+                   RowCursor{header.next_table, header.next_position}};
 }
 
 bool load_stream_message(const Buffer& frame, MemorySource& memory, std::unique_ptr<RangeLog>& log) {
@@ -37,7 +87,7 @@ bool load_stream_message(const Buffer& frame, MemorySource& memory, std::unique_
     const auto snapshot = decode_snapshot_message(frame);
     if (!snapshot) return false;
     log = std::make_unique<RangeLog>(memory, header.index, *snapshot);
-    log->get_state().tables.set_missing_rows(MissingRows::kSkip);
+    log->get_state().tables.set_copy_cursor(RowCursor{});
   }
   if (!log) return false;
   RangeState& state = log->get_state();
@@ -51,10 +101,9 @@ bool load_stream_message(const Buffer& frame, MemorySource& memory, std::unique_
       state.sessions.restore_fragment(get_chain_body(frame));
       break;
     case FrameType::kStreamChunk:
-      state.tables.import_records(header.table, get_chain_body(frame).get_bytes());
-      break;
+      return load_chunk(frame, state.tables);
     case FrameType::kStreamEnd:
-      state.tables.set_missing_rows(MissingRows::kCreate);
+      state.tables.set_copy_cursor(std::nullopt);
       break;
     default:
       break;

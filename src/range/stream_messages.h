@@ -37,6 +37,16 @@ class FragmentBacklog {
 Buffer build_begin_message(const ChainMessageBuilder& messages, const RangeLog& log);
 Buffer build_chunk_message(const ChainMessageBuilder& messages, const RowChunk& chunk, uint64_t chunk_number = 0);
 
+/// The body of a kStreamChunk.
+struct ChunkView {
+  std::array<std::span<const std::byte>, kRecordKinds.size()> records;  // By RecordKind.
+  /// Nullopt up to format version 3, where a chunk has plain records in the order of their creation. Such a stream
+  /// has no deletions, and later chunks hold all rows that its entries create.
+  std::optional<RowCursor> next;
+};
+/// Returns nullopt unless `message` holds whole records of one of `tables`.
+std::optional<ChunkView> view_chunk(const Buffer& message, const TableSet& tables);
+
 /// Applies one message or entry of a stream to the copy `log`, which kStreamBegin creates.
 /// Returns false if earlier frames are missing.
 [[nodiscard]] bool load_stream_message(const Buffer& frame, MemorySource& memory, std::unique_ptr<RangeLog>& log);

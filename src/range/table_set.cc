@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/check.h"
 #include "base/test_hooks.h"
-#include "range/row_separation.h"
 #include "range/section_rows.h"
 #include "rows/optimizer_step.h"
 #include "rows/prefetch.h"
@@ -33,7 +33,7 @@ void prefetch_short_sections(const Buffer& request, size_t table_count) {
 
 /// Invariant: a row that differs from its expected value stays as it is, so no push that the writer has not read is
 /// erased. The condition concerns only that row, so the write commutes with splits and copies like any other.
-void replace_expected_rows(const SectionSlice& slice, const float* row_pairs, MissingRows missing) {
+void replace_expected_rows(const SectionSlice& slice, const float* row_pairs) {
   const bool is_state = is_optimizer_state(slice.section.header.kind);
   const size_t dim = slice.section.header.dim / 2;
   std::vector<float> current(dim);
@@ -43,39 +43,49 @@ void replace_expected_rows(const SectionSlice& slice, const float* row_pairs, Mi
     if (is_state) {
       slice.table.read_found_states(row, current.data());
       if (std::equal(current.begin(), current.end(), row_pairs)) {
-        slice.table.assign_states(row.ids, row_pairs + dim, missing);
+        slice.table.assign_found_states(row, row_pairs + dim);
       }
     } else {
       slice.table.read_found_rows(row, current.data());
       std::copy_n(row_pairs + dim, dim, coefficients.data() + dim);
       if (std::equal(current.begin(), current.end(), row_pairs)) {
-        slice.table.transform_found_rows(row, coefficients.data(), missing);
+        slice.table.transform_found_rows(row, coefficients.data());
       }
     }
   }
 }
 
-void write_slice(const TableSet& tables, const RequestHeader& fragment, const SectionSlice& slice,
-                 MissingRows missing) {
+void write_slice(const TableSet& tables, const RequestHeader& fragment, const SectionSlice& slice) {
   const auto& [section, table, first_row, found] = slice;
   const SectionHeader& header = section.header;
   Buffer storage;
   const float* values = section.decode_rows(first_row, found.ids.size(), storage).data();
   if (header.has_gradients()) {
     for (int count = get_apply_count(fragment, table.get_spec()); count > 0; --count) {
-      table.update_found_rows(found, values, tables.get_optimizer(header, table), header.learning_rate, missing);
+      table.update_found_rows(found, values, tables.get_optimizer(header, table), header.learning_rate,
+                              tables.get_admission(header, table));
     }
+  } else if (header.kind == SectionKind::kDelete) {
+    if (!is_bug_seeded("lose_deletion")) table.delete_rows(found.ids);
   } else if (is_conditional(header.kind)) {
-    replace_expected_rows(slice, values, missing);
+    replace_expected_rows(slice, values);
   } else if (header.kind == SectionKind::kAssignState) {
-    table.assign_states(found.ids, values, missing);
+    table.assign_found_states(found, values);
   } else if (header.kind == SectionKind::kTransform) {
-    table.transform_found_rows(found, values, missing);
+    table.transform_found_rows(found, values);
   } else {
-    table.assign_rows(found.ids, values, missing);
     // The replay of a log must produce the rows that its writer served.
-    if (header.kind == SectionKind::kAssignVersion1) table.reset_states(found.ids);
+    table.assign_found_rows(found, values, /*is_warm_start=*/header.kind != SectionKind::kAssignVersion1);
   }
+}
+
+/// Invariant: no row expires early. A row of time t outlives the entry that sets the time to t + ttl, and ttl seconds
+/// pass between the entries for t + 1 and t + ttl + 1. The cutoff rises in steps, because each needs a sweep.
+WriteRank compute_ttl_cutoff(RowTime time, double ttl_s) {
+  constexpr RowTime kStepsPerTtl = 32;
+  const RowTime ttl = is_bug_seeded("expire_early") ? 0 : static_cast<RowTime>(std::ceil(ttl_s));
+  const RowTime step = std::max<RowTime>(ttl / kStepsPerTtl, 1);
+  return get_first_rank((time - std::min(ttl, time)) / step * step);
 }
 
 /// Returns the header of `fragment`, or those of the fragments that it is the sum of.
@@ -85,8 +95,8 @@ std::span<const RequestHeader> list_push_headers(const Buffer& fragment) {
 }
 
 /// An empty table counts against the memory limit too, because every range has its own instance of thousands.
-std::shared_ptr<RowTable> allocate_table(const TableSpec& spec, MemorySource& memory) {
-  return {new (memory.allocate(sizeof(RowTable))) RowTable(spec, memory), [&memory](RowTable* table) {
+std::shared_ptr<RowTable> allocate_table(const TableRecord& record, MemorySource& memory) {
+  return {new (memory.allocate(sizeof(RowTable))) RowTable(record.spec, memory, record.id), [&memory](RowTable* table) {
             table->~RowTable();
             memory.deallocate(reinterpret_cast<std::byte*>(table), sizeof(RowTable));
           }};
@@ -96,32 +106,35 @@ std::shared_ptr<RowTable> allocate_table(const TableSpec& spec, MemorySource& me
 
 TableSet::TableSet(MemorySource& memory) : memory_(memory) {}
 
-TableSet::TableSet(const TableSet& whole, const Arc& arc)
+template <class Change>
+uint64_t TableSet::change_table(const RowTable& table, const Change& change) {
+  const uint64_t previous_bytes = table.get_stored_bytes();
+  row_count_ -= table.get_row_count();
+  change();
+  const uint64_t byte_count = table.get_stored_bytes();
+  row_count_ += table.get_row_count();
+  stored_bytes_ += byte_count - previous_bytes;
+  return byte_count - std::min(byte_count, previous_bytes);
+}
+
+TableSet::TableSet(TableSet& whole, const Arc& arc)
     : memory_(whole.memory_),
-      tables_(whole.tables_),
-      table_index_(whole.table_index_),
-      altered_records_(whole.altered_records_),
       dropped_tables_(whole.dropped_tables_),
       anonymous_pushes_(whole.anonymous_pushes_),
-      separation_(std::make_unique<RowSeparation>(memory_, arc)) {
-  for (const auto& [id, table] : tables_) separation_->get_copy().create_table(get_record(id));
+      time_(whole.time_),
+      is_creation_suspended_(whole.is_creation_suspended_) {
+  for (const auto& [id, table] : whole.tables_) create_table(whole.get_record(id));
+  take_rows(whole, arc);
 }
 
-TableSet::~TableSet() = default;
-
-bool TableSet::separate_rows(size_t byte_limit) {
-  if (!separation_) return false;
-  if (separation_->copy_rows(*this, byte_limit)) return true;
-  TableSet& copy = separation_->get_copy();
-  tables_ = std::move(copy.tables_);
-  table_index_ = std::move(copy.table_index_);
-  row_count_ = copy.row_count_;
-  record_bytes_ = copy.record_bytes_;
-  separation_.reset();
-  return false;
+void TableSet::take_rows(TableSet& source, const Arc& arc) {
+  for (const auto& [id, source_table] : source.tables_) {
+    RowTable& whole = *source_table;
+    RowTable& part = *tables_.at(id);
+    source.change_table(whole, [&] { change_table(part, [&] { part.take_records(whole, arc); }); });
+    if (part.needs_sweep()) unswept_tables_.insert(id);
+  }
 }
-
-const TableSet& TableSet::get_own_rows() const { return separation_ ? separation_->get_copy() : *this; }
 
 RowTable* TableSet::find_table(TableId table) const {
   const auto found = table_index_.find(table);
@@ -145,45 +158,140 @@ const Optimizer& TableSet::get_optimizer(const SectionHeader& section, const Row
   return record->get_optimizer(section.definition_version);
 }
 
+DefinitionVersion TableSet::get_version(TableId table) const {
+  const TableRecord* record = find_altered_record(table);
+  return record != nullptr ? record->get_version() : 0;
+}
+
+const RowPolicy& TableSet::get_row_policy(TableId table) const {
+  const TableRecord* record = find_altered_record(table);
+  return (record != nullptr ? record->spec : find_table(table)->get_spec()).row_policy;
+}
+
+const RowPolicy& TableSet::get_row_policy(const SectionHeader& section, const RowTable& rows) const {
+  const TableRecord* record = find_altered_record(section.table);
+  return record != nullptr ? record->get_row_policy(section.definition_version) : rows.get_spec().row_policy;
+}
+
+RowAdmission TableSet::get_admission(const SectionHeader& section, const RowTable& rows) const {
+  if (!section.has_gradients()) return {};
+  const RowPolicy& policy = get_row_policy(section, rows);
+  return {policy.min_push_count, is_creation_suspended_ && policy.on_memory_limit == MemoryLimitAction::kSkip};
+}
+
 void TableSet::create_table(const TableRecord& record) {
   if (dropped_tables_.contains(record.id)) return;
   if (tables_.contains(record.id)) {
     if (!record.supersedes(get_record(record.id))) return;
   } else {
-    tables_.emplace(record.id, allocate_table(record.spec, memory_));
-    table_index_.emplace(record.id, tables_.at(record.id).get());
+    RowTable& rows = *tables_.emplace(record.id, allocate_table(record, memory_)).first->second;
+    table_index_.emplace(record.id, &rows);
+    rows.set_time(time_);
+    apply_copy_cursor(record.id, rows);
   }
   if (record.get_version() > 0) altered_records_[record.id] = record;
-  if (separation_) separation_->get_copy().create_table(record);
+  if (record.spec.row_policy.ttl_s || record.spec.row_policy.max_row_count) {
+    expiring_tables_.insert(record.id);
+  } else {
+    expiring_tables_.erase(record.id);
+  }
 }
 
 void TableSet::drop_table(TableId table) {
   if (const RowTable* rows = find_table(table)) {
     row_count_ -= rows->get_row_count();
-    record_bytes_ -= rows->get_row_count() * rows->get_record_bytes();
+    stored_bytes_ -= rows->get_stored_bytes();
     tables_.erase(table);
     table_index_.erase(table);
     altered_records_.erase(table);
+    expiring_tables_.erase(table);
+    unswept_tables_.erase(table);
   }
   dropped_tables_.insert(table);
   anonymous_pushes_.drop_table(table);
-  if (separation_) separation_->get_copy().drop_table(table);
 }
 
-uint64_t TableSet::count_new_rows(const RowTable& table, uint64_t previous_row_count) {
-  const uint64_t new_row_count = table.get_row_count() - previous_row_count;
-  const uint64_t new_bytes = new_row_count * table.get_record_bytes();
-  row_count_ += new_row_count;
-  record_bytes_ += new_bytes;
-  return new_bytes;
+void TableSet::apply_time_entry(const TimeEntry& entry) {
+  is_creation_suspended_ = entry.is_creation_suspended;
+  if (!entry.advances_time) return;
+  ++time_;
+  for (const auto& [id, table] : tables_) table->set_time(time_);
+  for (const TableId table : expiring_tables_) {
+    if (const auto ttl_s = get_row_policy(table).ttl_s) {
+      raise_cutoff(table, compute_ttl_cutoff(time_, *ttl_s), ExpiryCause::kTtl);
+    }
+  }
+  for (const auto& [table, version, cutoff] : entry.evictions) {
+    if (version == get_version(table)) raise_cutoff(table, cutoff, ExpiryCause::kMaxRowCount);
+  }
 }
 
-void TableSet::import_records(TableId table, std::span<const std::byte> records) {
+void TableSet::raise_cutoff(TableId table, WriteRank cutoff, ExpiryCause cause) {
   RowTable* rows = find_table(table);
-  CHAINPS_CHECK(rows != nullptr && records.size() % rows->get_record_bytes() == 0);
-  const uint64_t previous_row_count = rows->get_row_count();
-  rows->import_records(records);
-  count_new_rows(*rows, previous_row_count);
+  if (rows == nullptr) return;
+  rows->raise_cutoff(cutoff, cause);
+  if (rows->needs_sweep()) unswept_tables_.insert(table);
+}
+
+RangeTimeState TableSet::get_time_state() const {
+  RangeTimeState state{time_, is_creation_suspended_};
+  for (const auto& [id, table] : tables_) {
+    if (table->get_cutoff() > 0) state.cutoffs.push_back({id, table->get_cutoff()});
+  }
+  return state;
+}
+
+void TableSet::restore_time_state(const RangeTimeState& state) {
+  time_ = state.time;
+  is_creation_suspended_ = state.is_creation_suspended;
+  for (const auto& [id, table] : tables_) table->set_time(time_);
+  for (const auto& [table, cutoff] : state.cutoffs) raise_cutoff(table, cutoff, ExpiryCause::kTtl);
+}
+
+void TableSet::sweep_rows(size_t record_count) {
+  for (size_t examined_count = 0; !unswept_tables_.empty() && examined_count < record_count;) {
+    auto next = unswept_tables_.upper_bound(swept_table_);
+    if (next == unswept_tables_.end()) next = unswept_tables_.begin();
+    swept_table_ = *next;
+    RowTable& rows = *find_table(swept_table_);
+    change_table(rows, [&] { examined_count += 1 + rows.sweep_partition(); });
+    if (!rows.needs_sweep()) unswept_tables_.erase(next);
+  }
+}
+
+void TableSet::apply_copy_cursor(TableId table, RowTable& rows) const {
+  const bool is_complete = !copy_cursor_ || table < copy_cursor_->table;
+  const bool has_part = !is_complete && table == copy_cursor_->table && !is_bug_seeded("skip_row_behind_cursor");
+  rows.set_first_missing_position(is_complete ? std::nullopt : std::optional(has_part ? copy_cursor_->position : 0));
+}
+
+void TableSet::set_copy_cursor(std::optional<RowCursor> cursor) {
+  const std::optional<RowCursor> previous = std::exchange(copy_cursor_, cursor);
+  const bool is_advance = previous && cursor && *previous <= *cursor;
+  const auto end = is_advance ? tables_.upper_bound(cursor->table) : tables_.end();
+  for (auto table = is_advance ? tables_.lower_bound(previous->table) : tables_.begin(); table != end; ++table) {
+    apply_copy_cursor(table->first, *table->second);
+  }
+}
+
+void TableSet::import_records(TableId table, RecordKind kind, std::span<const std::byte> records) {
+  RowTable* rows = find_table(table);
+  CHAINPS_CHECK(rows != nullptr && records.size() % rows->get_record_bytes(kind) == 0);
+  change_table(*rows, [&] {
+    for_each_record(rows->get_record_bytes(kind), records, [&](uint64_t id, std::span<const std::byte> record) {
+      rows->import_record(kind, id, read_write_time(record.data()), record.data() + kRecordHeaderBytes);
+    });
+  });
+}
+
+void TableSet::import_plain_records(TableId table, std::span<const std::byte> records) {
+  RowTable* rows = find_table(table);
+  CHAINPS_CHECK(rows != nullptr && records.size() % get_record_bytes(rows->get_spec()) == 0);
+  change_table(*rows, [&] {
+    for_each_record(get_record_bytes(rows->get_spec()), records, [&](uint64_t id, std::span<const std::byte> record) {
+      rows->import_record(RecordKind::kRow, id, time_, record.data() + sizeof(id));
+    });
+  });
 }
 
 Outcome TableSet::import_rows(const Buffer& request) {
@@ -191,17 +299,19 @@ Outcome TableSet::import_rows(const Buffer& request) {
   RowTable* table = find_table(header.table);
   if (dropped_tables_.contains(header.table)) return {ReplyCode::kDroppedTable, header.table};
   if (table == nullptr) return {ReplyCode::kUnknownTable, std::vector{header.table}};
-  if (header.record_bytes != table->get_record_bytes()) {
-    return {ReplyCode::kInvalidRequest,
-            fmt::format("record_bytes is {}, but table {:?} expects {}", header.record_bytes, table->get_spec().name,
-                        table->get_record_bytes())};
+  const bool has_ages = header.layout != ImportLayout::kPlainRows;
+  const RecordKind kind = header.layout == ImportLayout::kPushCounters ? RecordKind::kPushCounter : RecordKind::kRow;
+  const size_t record_bytes = get_record_bytes(table->get_spec(), header.layout);
+  if (header.record_bytes != record_bytes) {
+    return {ReplyCode::kInvalidRequest, fmt::format("record_bytes is {}, but table {:?} expects {}",
+                                                    header.record_bytes, table->get_spec().name, record_bytes)};
   }
-  // Invariant: an incomplete copy creates rows only from chunks. It cannot tell a new row from one that has yet to
-  // arrive with later pushes, and it must have the rows in the order of its source.
-  if (missing_rows_ == MissingRows::kSkip) return {};
-  const uint64_t previous_row_count = table->get_row_count();
-  table->import_records(records, ExistingRows::kKeep);
-  created_bytes_ += count_new_rows(*table, previous_row_count);
+  const auto import_record = [&](uint64_t id, std::span<const std::byte> record) {
+    if (!table->has_position_of(id)) return;
+    const RowTime age = has_ages ? std::min(read_write_time(record.data()), time_) : 0;
+    table->import_record(kind, id, time_ - age, record.data() + (has_ages ? kRecordHeaderBytes : sizeof(id)));
+  };
+  created_bytes_ += change_table(*table, [&, bytes = records] { for_each_record(record_bytes, bytes, import_record); });
   return {};
 }
 
@@ -226,8 +336,6 @@ Outcome TableSet::check_sections(const Buffer& request, bool is_read) const {
       unknown_tables.push_back(header.table);
     } else if (header.has_gradients() && header.definition_version < version) {
       outcome = {ReplyCode::kAlteredTable, *altered_record};
-    } else if (header.kind == SectionKind::kDelete) {
-      outcome = {ReplyCode::kInvalidRequest, std::string("this server cannot delete rows")};
     } else if (header.dim != expected_dim) {
       outcome = {ReplyCode::kInvalidRequest,
                  fmt::format("dim is {}, but table {:?} expects {}", header.dim, spec.name, expected_dim)};
@@ -242,7 +350,6 @@ Outcome TableSet::check_sections(const Buffer& request, bool is_read) const {
 
 void TableSet::apply_fragment(const Buffer& fragment) {
   if (fragment_filter_ && !fragment_filter_(get_header<RequestHeader>(fragment))) return;
-  if (separation_) separation_->get_copy().apply_fragment(fragment);
   applied_bytes_ += fragment.size();
   prefetch_short_sections(fragment, tables_.size());
   const std::span<const RequestHeader> pushes = list_push_headers(fragment);
@@ -255,9 +362,8 @@ void TableSet::apply_fragment(const Buffer& fragment) {
         anonymous_pushes_.record_push({make_assignment_key(section.table), push.worker, push.sequence});
       }
     }
-    const uint64_t previous_row_count = slice.table.get_row_count();
-    write_slice(*this, get_header<RequestHeader>(fragment), slice, missing_rows_);
-    created_bytes_ += count_new_rows(slice.table, previous_row_count);
+    created_bytes_ +=
+        change_table(slice.table, [&] { write_slice(*this, get_header<RequestHeader>(fragment), slice); });
   });
 }
 

@@ -10,11 +10,23 @@
 #include "range/anonymous_pushes.h"
 #include "range/outcome.h"
 #include "rows/row_table.h"
+#include "wire/time_entry.h"
 
 namespace chainps {
 
-class RowSeparation;
 struct SectionHeader;
+
+struct TableCutoff {
+  TableId table{};
+  WriteRank cutoff = 0;
+};
+
+/// What the time entries of a range have decided so far.
+struct RangeTimeState {
+  RowTime time = kInitialRowTime;
+  bool is_creation_suspended = false;
+  std::vector<TableCutoff> cutoffs;  // Those above 0.
+};
 
 /// The rows of one range. Methods that take a request expect one that has passed validate_request().
 class TableSet {
@@ -22,22 +34,32 @@ class TableSet {
   using Tables = boost::container::flat_map<TableId, std::shared_ptr<RowTable>>;
 
   explicit TableSet(MemorySource& memory);
-  /// The part of `whole` in `arc`. It shares the tables of `whole` until separate_rows() has returned false.
-  TableSet(const TableSet& whole, const Arc& arc);
-  ~TableSet();
-
-  /// Does about `byte_limit` bytes of work. Returns whether any remains.
-  bool separate_rows(size_t byte_limit);
-  /// While this is true, get_tables() also holds the rows of other ranges.
-  [[nodiscard]] bool is_shared() const { return separation_ != nullptr; }
+  /// The part of `whole` in `arc`. It takes those rows from `whole`.
+  TableSet(TableSet& whole, const Arc& arc);
 
   /// Creates the table unless it was dropped, or replaces a definition that `record` supersedes.
   void create_table(const TableRecord& record);
   void drop_table(TableId table);
 
-  /// While a copy fills the set, writes skip the rows that have not arrived.
-  void set_missing_rows(MissingRows missing_rows) { missing_rows_ = missing_rows; }
-  void import_records(TableId table, std::span<const std::byte> records);
+  void apply_time_entry(const TimeEntry& entry);
+  [[nodiscard]] RangeTimeState get_time_state() const;
+  void restore_time_state(const RangeTimeState& state);
+  [[nodiscard]] RowTime get_time() const { return time_; }
+  [[nodiscard]] bool is_creation_suspended() const { return is_creation_suspended_; }
+  /// The tables whose policy has a ttl_s or a max_row_count.
+  [[nodiscard]] const boost::container::flat_set<TableId>& get_expiring_tables() const { return expiring_tables_; }
+  /// Frees expired records, and examines about `record_count` for that.
+  void sweep_rows(size_t record_count);
+  [[nodiscard]] bool needs_sweep() const { return !unswept_tables_.empty(); }
+
+  /// Invariant: an incomplete copy has all live records before its cursor. So writes create the missing rows before
+  /// it, and skip those from it on, which arrive later with the write included. Nullopt: the set is complete.
+  void set_copy_cursor(std::optional<RowCursor> cursor);
+  [[nodiscard]] std::optional<RowCursor> get_copy_cursor() const { return copy_cursor_; }
+  /// Creates those of the stored `records` whose ids have none.
+  void import_records(TableId table, RecordKind kind, std::span<const std::byte> records);
+  /// The same for rows without a write time, which get the current one.
+  void import_plain_records(TableId table, std::span<const std::byte> records);
   /// Applies a kImportRows request. It only creates rows, so a delayed repeat cannot overwrite later pushes.
   Outcome import_rows(const Buffer& request);
   /// Makes apply_fragment() skip the fragments for which `filter` is false. The replay of a checkpoint needs it.
@@ -59,24 +81,31 @@ class TableSet {
   [[nodiscard]] TableRecord get_record(TableId table) const;
   /// The optimizer that applies `section`, whose table is `rows`.
   [[nodiscard]] const Optimizer& get_optimizer(const SectionHeader& section, const RowTable& rows) const;
-  /// While is_shared(), the rows that are separated so far. Otherwise this set.
-  [[nodiscard]] const TableSet& get_own_rows() const;
+  /// The current policy of one of get_tables().
+  [[nodiscard]] const RowPolicy& get_row_policy(TableId table) const;
+  [[nodiscard]] DefinitionVersion get_version(TableId table) const;
+  /// The policy that applies to the gradients of `section`, whose table is `rows`.
+  [[nodiscard]] const RowPolicy& get_row_policy(const SectionHeader& section, const RowTable& rows) const;
+  [[nodiscard]] RowAdmission get_admission(const SectionHeader& section, const RowTable& rows) const;
   [[nodiscard]] const Tables& get_tables() const { return tables_; }
   [[nodiscard]] const boost::container::flat_set<TableId>& get_dropped_tables() const { return dropped_tables_; }
   /// The record bytes of all rows that entries have ever created.
   [[nodiscard]] uint64_t get_created_bytes() const { return created_bytes_; }
   /// The total size of the fragments applied so far.
   [[nodiscard]] uint64_t get_applied_bytes() const { return applied_bytes_; }
-  [[nodiscard]] uint64_t get_row_count() const { return get_own_rows().row_count_; }
-  /// Values plus optimizer state.
-  [[nodiscard]] uint64_t get_state_bytes() const {
-    return get_own_rows().record_bytes_ - get_row_count() * sizeof(uint64_t);
-  }
+  [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
+  /// The size of all records.
+  [[nodiscard]] uint64_t get_stored_bytes() const { return stored_bytes_; }
+  /// Values, optimizer state and push counters.
+  [[nodiscard]] uint64_t get_state_bytes() const { return stored_bytes_ - row_count_ * kRecordHeaderBytes; }
 
  private:
-  /// Adds the rows of `table` beyond `previous_row_count` to the totals, and returns their record bytes.
-  uint64_t count_new_rows(const RowTable& table, uint64_t previous_row_count);
-
+  /// Calls `change`, updates the totals for what it has done to `table`, and returns the growth of its records.
+  template <class Change>
+  uint64_t change_table(const RowTable& table, const Change& change);
+  void take_rows(TableSet& source, const Arc& arc);
+  void raise_cutoff(TableId table, WriteRank cutoff, ExpiryCause cause);
+  void apply_copy_cursor(TableId table, RowTable& rows) const;
   [[nodiscard]] const TableRecord* find_altered_record(TableId table) const;
 
   MemorySource& memory_;
@@ -85,11 +114,15 @@ class TableSet {
   boost::container::flat_map<TableId, TableRecord> altered_records_;  // Of the tables beyond version 0.
   boost::container::flat_set<TableId> dropped_tables_;
   AnonymousPushes anonymous_pushes_;  // Each part of a split keeps those of the whole.
-  std::unique_ptr<RowSeparation> separation_;
-  MissingRows missing_rows_ = MissingRows::kCreate;
+  boost::container::flat_set<TableId> expiring_tables_;
+  boost::container::flat_set<TableId> unswept_tables_;
+  TableId swept_table_{};  // Sweeps take turns, from this table on.
+  RowTime time_ = kInitialRowTime;
+  bool is_creation_suspended_ = false;
+  std::optional<RowCursor> copy_cursor_;
   std::function<bool(const RequestHeader&)> fragment_filter_;
   uint64_t row_count_ = 0;
-  uint64_t record_bytes_ = 0;
+  uint64_t stored_bytes_ = 0;
   uint64_t created_bytes_ = 0;
   uint64_t applied_bytes_ = 0;
 };

@@ -9,9 +9,17 @@ namespace chainps {
 
 using RingPosition = uint64_t;
 
-constexpr RingPosition get_ring_position(TableId table, uint64_t id) {
-  return mix_bits(id + mix_bits(uint64_t{to_underlying(table)} + 1));
-}
+/// Maps the ids of one table to their ring positions. It is a bijection.
+class PositionFunction {
+ public:
+  constexpr explicit PositionFunction(TableId table) : offset_(mix_bits(uint64_t{to_underlying(table)} + 1)) {}
+  constexpr RingPosition operator()(uint64_t id) const { return mix_bits(id + offset_); }
+
+ private:
+  uint64_t offset_;
+};
+
+constexpr RingPosition get_ring_position(TableId table, uint64_t id) { return PositionFunction(table)(id); }
 
 /// The range that contains this position, the worker's home range, keeps its record while it is inactive.
 constexpr RingPosition get_home_position(WorkerId worker) { return mix_bits(to_underlying(worker)); }

@@ -1,58 +1,49 @@
 #include "rows/row_array.h"
 
+#include <algorithm>
+#include <cstring>
+
 #include "base/check.h"
-#include "base/units.h"
+#include "rows/row_index.h"
 
 namespace chainps {
-namespace {
-
-constexpr size_t kFirstChunkBytes = 256;
-constexpr size_t kMaxChunkBytes = 512 * kKiB;
-
-/// Returns log2 of the largest capacity that fits in `chunk_bytes`, or 0 if not even one record does.
-uint32_t get_capacity_shift(size_t chunk_bytes, size_t record_bytes) {
-  return std::bit_width(chunk_bytes / record_bytes / 2);
-}
-
-}  // namespace
-
-RowArray::RowArray(size_t record_bytes, MemorySource& memory)
-    : memory_(memory),
-      record_bytes_(record_bytes),
-      min_shift_(get_capacity_shift(kFirstChunkBytes, record_bytes)),
-      max_shift_(get_capacity_shift(kMaxChunkBytes, record_bytes)) {}
 
 RowArray::~RowArray() {
-  RowIndex first_index = 0;
-  for (std::byte* chunk : chunks_) {
-    const Location location = locate_row(first_index);
-    memory_.deallocate(chunk, location.chunk_capacity * record_bytes_);
-    first_index += location.chunk_capacity;
-  }
+  while (!chunks_.empty()) free_last_chunk();
 }
 
-size_t RowArray::compute_allocated_bytes(RowIndex row_count) const {
-  if (row_count == 0) return 0;
-  const Location last = locate_row(row_count - 1);
-  return (size_t{row_count} - 1 - last.index_in_chunk + last.chunk_capacity) * record_bytes_;
+size_t RowArray::compute_chunk_capacity(size_t record_bytes, size_t row_count) {
+  constexpr size_t kMinChunkBytes = 256;
+  return std::max<size_t>(std::clamp(row_count * record_bytes / 16, kMinChunkBytes, kMaxChunkBytes) / record_bytes, 1);
 }
 
-std::byte* RowArray::append_record(uint64_t id) {
-  CHAINPS_CHECK(row_count_ < kNoRow);
-  const Location location = locate_row(row_count_);
-  if (location.index_in_chunk == 0) chunks_.push_back(memory_.allocate(location.chunk_capacity * record_bytes_));
-  std::byte* record = get_record(row_count_++);
-  std::memcpy(record, &id, sizeof(id));
-  return record;
+void RowArray::append_chunk(size_t row_count) {
+  const size_t byte_count = compute_chunk_capacity(record_bytes_, row_count) * record_bytes_;
+  end_ = memory_.allocate(byte_count);
+  CHAINPS_CHECK(reinterpret_cast<uintptr_t>(end_ + byte_count) <= kAddressMask);
+  chunks_.push_back({end_, end_ + byte_count});
+  allocated_bytes_ += byte_count;
 }
 
-void RowArray::copy_records(RowIndex first_index, size_t count, std::byte* destination) const {
-  while (count > 0) {
-    const Location location = locate_row(first_index);
-    const size_t run_length = std::min<size_t>(count, location.chunk_capacity - location.index_in_chunk);
-    destination = std::copy_n(get_record(first_index), run_length * record_bytes_, destination);
-    first_index += run_length;
-    count -= run_length;
+void RowArray::free_last_chunk() {
+  const auto byte_count = static_cast<size_t>(chunks_.back().end - chunks_.back().begin);
+  memory_.deallocate(chunks_.back().begin, byte_count);
+  allocated_bytes_ -= byte_count;
+  chunks_.pop_back();
+  end_ = chunks_.empty() ? nullptr : chunks_.back().end;
+}
+
+void RowArray::remove_record(std::byte* record) {
+  --row_count_;
+  end_ -= record_bytes_;
+  if (record != end_) std::memcpy(record, end_, record_bytes_);
+  if (end_ == chunks_.back().begin) free_last_chunk();
+}
+
+void RowArray::prefetch_chunk(size_t index) const {
+  if (index >= chunks_.size() || record_bytes_ < kCacheLineBytes) return;
+  for (std::byte* record = chunks_[index].begin; record != chunks_[index].end; record += record_bytes_) {
+    __builtin_prefetch(record, 0, 2);
   }
 }
 

@@ -1,76 +1,92 @@
 #pragma once
 
-#include <algorithm>
-#include <bit>
 #include <cstdint>
-#include <cstring>
 #include <vector>
 
 #include "rows/memory_source.h"
 
 namespace chainps {
 
-/// A row's position in the creation order of one table in one range.
-using RowIndex = uint32_t;
-inline constexpr RowIndex kNoRow = UINT32_MAX;
-
-inline uint64_t read_record_id(const std::byte* record) {
-  uint64_t id = 0;
-  std::memcpy(&id, record, sizeof(id));
-  return id;
-}
-
-inline float* get_record_row(std::byte* record) { return reinterpret_cast<float*>(record + sizeof(uint64_t)); }
-
-/// An append-only array of records. A record is an 8-byte id followed by a fixed-size row, and never moves.
+/// A dense, unordered array of fixed-size records, in small chunks. A record moves only in remove_record().
 ///
-/// A chunk holds a power of two of records. Chunk capacity doubles after every eight chunks, up to a limit, so unused
-/// capacity is at most 1/8 of a small array and one chunk of a large one.
+/// A new chunk holds a sixteenth of the array, up to kMaxChunkBytes, which bounds the unused capacity.
 class RowArray {
  public:
-  RowArray(size_t record_bytes, MemorySource& memory);
+  static constexpr size_t kMaxChunkBytes = size_t{32} << 10;
+
+  RowArray(size_t record_bytes, MemorySource& memory) : memory_(memory), record_bytes_(record_bytes) {}
   ~RowArray();
   RowArray(const RowArray&) = delete;
   RowArray& operator=(const RowArray&) = delete;
 
-  [[nodiscard]] RowIndex get_row_count() const { return row_count_; }
+  [[nodiscard]] size_t get_row_count() const { return row_count_; }
   [[nodiscard]] size_t get_record_bytes() const { return record_bytes_; }
+  [[nodiscard]] size_t get_allocated_bytes() const { return allocated_bytes_; }
+  [[nodiscard]] std::byte* get_last_record() const { return end_ - record_bytes_; }
+  /// Returns the number of records in the chunk that follows `row_count` records.
+  [[nodiscard]] static size_t compute_chunk_capacity(size_t record_bytes, size_t row_count);
 
-  [[nodiscard]] std::byte* get_record(RowIndex index) const {
-    const Location location = locate_row(index);
-    return chunks_[location.chunk_index] + location.index_in_chunk * record_bytes_;
+  /// Returns the new, uninitialized record. A new chunk is sized for at least `expected_count` records in total.
+  std::byte* append_record(size_t expected_count = 0) {
+    if (chunks_.empty() || end_ == chunks_.back().end) append_chunk(std::max(row_count_, expected_count));
+    ++row_count_;
+    end_ += record_bytes_;
+    return get_last_record();
   }
 
-  /// Returns the memory that the array has allocated when it holds `row_count` records.
-  [[nodiscard]] size_t compute_allocated_bytes(RowIndex row_count) const;
+  /// Moves the last record to the address of `record`.
+  void remove_record(std::byte* record);
 
-  /// Returns the new record. Its row is uninitialized.
-  std::byte* append_record(uint64_t id);
-  void copy_records(RowIndex first_index, size_t count, std::byte* destination) const;
+  template <class Visitor>
+  void for_each_record(const Visitor& visitor) const {
+    for (size_t index = 0; index < chunks_.size(); ++index) {
+      prefetch_chunk(index + 1);
+      for (std::byte *record = chunks_[index].begin, *end = get_used_end(index); record != end;
+           record += record_bytes_) {
+        visitor(record);
+      }
+    }
+  }
+
+  /// Calls `predicate` once with each record.
+  template <class Predicate>
+  void remove_records_if(const Predicate& predicate) {
+    for (size_t index = 0; index < chunks_.size(); ++index) {
+      prefetch_chunk(index + 1);
+      for (std::byte* record = chunks_[index].begin; index < chunks_.size() && record != get_used_end(index);) {
+        if (!predicate(record)) {
+          record += record_bytes_;
+          continue;
+        }
+        while (record != get_last_record() && predicate(get_last_record())) remove_record(get_last_record());
+        const bool is_last = record == get_last_record();
+        remove_record(record);
+        if (is_last) return;
+        record += record_bytes_;
+      }
+    }
+  }
 
  private:
-  static constexpr uint32_t kChunksPerDoubling = 8;
-
-  struct Location {
-    uint32_t chunk_index;
-    uint32_t chunk_capacity;
-    uint32_t index_in_chunk;
+  struct Chunk {
+    std::byte* begin;
+    std::byte* end;
   };
 
-  [[nodiscard]] Location locate_row(RowIndex index) const {
-    // Setting the bit applies the lower bound without a branch, which RowLookup would mispredict.
-    const uint32_t unlimited_shift = std::bit_width(index / kChunksPerDoubling | 1U << min_shift_ | 1U) - 1;
-    const uint32_t shift = std::min(unlimited_shift, uint32_t{max_shift_});
-    const uint32_t capacity = 1U << shift;
-    return {(shift - min_shift_) * kChunksPerDoubling + (index >> shift), capacity, index & (capacity - 1)};
+  [[nodiscard]] std::byte* get_used_end(size_t index) const {
+    return index + 1 == chunks_.size() ? end_ : chunks_[index].end;
   }
+  /// Starts to load the ids of the chunk, if it exists.
+  void prefetch_chunk(size_t index) const;
+  void append_chunk(size_t row_count);
+  void free_last_chunk();
 
   MemorySource& memory_;
-  std::vector<std::byte*> chunks_;
+  std::vector<Chunk> chunks_;  // None is empty.
+  std::byte* end_ = nullptr;   // Of the last record.
   size_t record_bytes_;
-  uint32_t min_shift_;  // log2 of the capacity of the smallest chunks.
-  uint32_t max_shift_;  // log2 of the capacity of the largest chunks.
-  RowIndex row_count_ = 0;
+  size_t row_count_ = 0;
+  size_t allocated_bytes_ = 0;
 };
 
 }  // namespace chainps

@@ -19,7 +19,7 @@ class RowLookup {
 
   [[nodiscard]] size_t get_free_count() const { return kCapacity - count_; }
   /// Adds at most get_free_count() ids. The first `accessed_bytes` of their records will be prefetched.
-  /// `table` must gain no row before find_rows().
+  /// `table` must not change before find_rows().
   void add_ids(const RowTable& table, std::span<const uint64_t> ids, size_t accessed_bytes);
   /// Returns the row, or null, of each added id, and empties the batch. The next call overwrites the result.
   std::span<float*> find_rows();
@@ -30,9 +30,9 @@ class RowLookup {
 
   struct Probe {
     const RowTable* table;
-    const RowIndexMap::Bucket* bucket;
+    const IndexBucket* bucket;
     uint64_t id;
-    uint32_t hash;
+    uint32_t low_position;  // The low bits of the ring position.
     uint32_t prefetch_bytes;
   };
 
@@ -40,10 +40,9 @@ class RowLookup {
   IndexMask match_buckets(IndexMask pending);
 
   size_t count_ = 0;
-  IndexMask batched_ = 0;  // The probes that have a bucket.
   IndexMask matched_ = 0;  // The probes that have a candidate.
   std::array<Probe, kCapacity> probes_;
-  std::array<std::byte*, kCapacity> candidates_;  // The first record with the id's hash.
+  std::array<std::byte*, kCapacity> candidates_;  // The first record with the id's tag.
   std::array<float*, kCapacity> rows_;
 };
 

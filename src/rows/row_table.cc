@@ -1,8 +1,8 @@
 #include "rows/row_table.h"
 
 #include <algorithm>
+#include <cmath>
 #include <cstring>
-#include <tuple>
 #include <utility>
 
 #include "base/check.h"
@@ -10,29 +10,29 @@
 #include "rows/row_lookup.h"
 
 namespace chainps {
-namespace {
 
-constexpr size_t kImportPrefetchDistance = 16;
-
-}  // namespace
-
-RowTable::RowTable(TableSpec spec, MemorySource& memory)
-    : row_indexes_(memory),
-      rows_(sizeof(uint64_t) + (spec.dim + get_state_dim(spec)) * sizeof(float), memory),
+RowTable::RowTable(TableSpec spec, MemorySource& memory, TableId id)
+    : rows_(id, kRecordHeaderBytes + (spec.dim + get_state_dim(spec)) * sizeof(float), memory),
       initializer_(spec),
       spec_(std::move(spec)) {}
 
-float* RowTable::find_row(uint64_t id) const {
-  const auto has_id = [&](RowIndex index) { return get_id(index) == id; };
-  const RowIndex index = row_indexes_.find_index(id, has_id);
-  return index == kNoRow ? nullptr : get_record_row(rows_.get_record(index));
+uint64_t RowTable::get_stored_bytes() const {
+  const uint64_t counter_count = push_counters_ ? push_counters_->get_row_count() : 0;
+  return get_row_count() * get_record_bytes() + counter_count * get_record_bytes(RecordKind::kPushCounter);
 }
 
-std::pair<float*, bool> RowTable::find_or_append_row(uint64_t id) {
-  const auto has_id = [&](RowIndex index) { return get_id(index) == id; };
-  const RowIndex index = row_indexes_.find_or_insert_index(id, rows_.get_row_count(), has_id);
-  const bool is_new = index == kNoRow;
-  return {get_record_row(is_new ? rows_.append_record(id) : rows_.get_record(index)), is_new};
+size_t RowTable::get_allocated_bytes() const {
+  return rows_.get_allocated_bytes() + (push_counters_ ? push_counters_->get_allocated_bytes() : 0);
+}
+
+std::byte* RowTable::find_live_record(const RowStore* store, uint64_t id) const {
+  std::byte* record = store != nullptr ? store->find_record(id) : nullptr;
+  return record == nullptr || has_expired(record, store->get_position(id)) ? nullptr : record;
+}
+
+float* RowTable::find_row(uint64_t id) const {
+  std::byte* record = find_live_record(&rows_, id);
+  return record != nullptr ? get_record_row(record) : nullptr;
 }
 
 template <class ProcessBatch>
@@ -46,7 +46,7 @@ void RowTable::visit_rows(std::span<const uint64_t> ids, size_t accessed_bytes, 
 }
 
 void RowTable::read_rows(std::span<const uint64_t> ids, float* values) const {
-  visit_rows(ids, sizeof(uint64_t) + spec_.dim * sizeof(float),
+  visit_rows(ids, kRecordHeaderBytes + spec_.dim * sizeof(float),
              [&](size_t first, const FoundRows& found) { read_found_rows(found, values + first * spec_.dim); });
 }
 
@@ -81,7 +81,7 @@ void RowTable::read_found_states(const FoundRows& found, float* states) const {
 
 std::vector<uint64_t> RowTable::list_missing_ids(std::span<const uint64_t> ids) const {
   std::vector<uint64_t> missing_ids;
-  visit_rows(ids, sizeof(uint64_t), [&](size_t /*first*/, const FoundRows& found) {
+  visit_rows(ids, kRecordHeaderBytes, [&](size_t /*first*/, const FoundRows& found) {
     for (size_t index = 0; index < found.ids.size(); ++index) {
       if (found.rows[index] == nullptr) missing_ids.push_back(found.ids[index]);
     }
@@ -89,100 +89,197 @@ std::vector<uint64_t> RowTable::list_missing_ids(std::span<const uint64_t> ids) 
   return missing_ids;
 }
 
-size_t RowTable::compute_allocated_bytes(uint64_t row_count) const {
-  const RowIndex possible_count = std::min<uint64_t>(row_count, kNoRow);
-  return rows_.compute_allocated_bytes(possible_count) + RowIndexMap::compute_allocated_bytes(possible_count);
-}
-
-size_t RowTable::compute_growth_bytes(uint64_t new_row_count) const {
-  return compute_allocated_bytes(get_row_count() + new_row_count) - compute_allocated_bytes(get_row_count());
-}
-
 void RowTable::apply_gradients(std::span<const uint64_t> ids, const float* gradients, float learning_rate,
-                               MissingRows missing) {
+                               const RowAdmission& admission) {
   visit_rows(ids, get_record_bytes(), [&](size_t first, const FoundRows& found) {
-    update_found_rows(found, gradients + first * spec_.dim, spec_.optimizer, learning_rate, missing);
+    update_found_rows(found, gradients + first * spec_.dim, spec_.optimizer, learning_rate, admission);
+    finish_batch();
   });
 }
 
-void RowTable::create_missing_rows(const FoundRows& found, bool initializes_rows) {
+void RowTable::assign_rows(std::span<const uint64_t> ids, const float* values) {
+  visit_rows(ids, get_record_bytes(), [&](size_t first, const FoundRows& found) {
+    assign_found_rows(found, values + first * spec_.dim);
+    finish_batch();
+  });
+}
+
+void RowTable::delete_rows(std::span<const uint64_t> ids) {
+  for (const uint64_t id : ids) {
+    erase_push_counter(id);
+    if (find_row(id) == nullptr) continue;
+    rows_.erase_record(id);
+    ++discard_counts_.deleted_rows;
+  }
+}
+
+RowStore& RowTable::obtain_store(RecordKind kind) {
+  if (kind == RecordKind::kRow) return rows_;
+  if (!push_counters_) {
+    push_counters_ = std::make_unique<RowStore>(rows_.get_table(), get_record_bytes(kind), rows_.get_memory());
+  }
+  return *push_counters_;
+}
+
+std::byte* RowTable::create_record(RecordKind kind, uint64_t id) {
+  RowStore& store = obtain_store(kind);
+  std::byte* record = needs_sweep() ? store.find_record(id) : nullptr;
+  if (kind == RecordKind::kRow) {
+    count_expired_rows(record != nullptr ? 1 : 0);
+    erase_push_counter(id);
+  }
+  if (record == nullptr) record = store.insert_record(id);
+  set_write_time(record, time_);
+  return record;
+}
+
+void RowTable::erase_push_counter(uint64_t id) {
+  if (push_counters_ && push_counters_->find_record(id) != nullptr) push_counters_->erase_record(id);
+}
+
+bool RowTable::admit_row(uint64_t id, const RowAdmission& admission) {
+  if (admission.is_suspended) {
+    ++discard_counts_.skipped_gradients;
+    return false;
+  }
+  if (admission.min_push_count <= 1) return true;
+  std::byte* counter = find_live_record(push_counters_.get(), id);
+  uint32_t push_count = 0;
+  if (counter != nullptr) std::memcpy(&push_count, counter + kRecordHeaderBytes, sizeof(push_count));
+  if (++push_count >= admission.min_push_count) return true;
+  if (counter == nullptr) counter = create_record(RecordKind::kPushCounter, id);
+  set_write_time(counter, time_);
+  std::memcpy(counter + kRecordHeaderBytes, &push_count, sizeof(push_count));
+  ++discard_counts_.unadmitted_gradients;
+  return false;
+}
+
+void RowTable::prepare_writes(const FoundRows& found, const RowAdmission& admission, bool initializes_rows) {
   for (size_t index = 0; index < found.ids.size(); ++index) {
     float*& row = found.rows[index];
-    if (row != nullptr) continue;
+    if (row != nullptr) {
+      set_write_time(get_row_record(row), time_);
+      continue;
+    }
     const uint64_t id = found.ids[index];
-    // An earlier occurrence of the id may have created the row.
-    bool is_new = false;
-    std::tie(row, is_new) = find_or_append_row(id);
-    if (!is_new || !initializes_rows) continue;
+    row = find_row(id);  // An earlier occurrence of the id may have created the row.
+    if (row != nullptr || !has_position_of(id) || !admit_row(id, admission)) continue;
+    row = get_record_row(create_record(RecordKind::kRow, id));
+    if (!initializes_rows) continue;
     initializer_.fill_values(id, row);
     initializer_.fill_state(row + spec_.dim);
   }
 }
 
+void RowTable::finish_batch() {
+  rows_.divide_full_partitions();
+  if (push_counters_) push_counters_->divide_full_partitions();
+}
+
 void RowTable::update_found_rows(const FoundRows& found, const float* gradients, const Optimizer& optimizer,
-                                 float learning_rate, MissingRows missing) {
-  if (missing == MissingRows::kCreate) create_missing_rows(found, /*initializes_rows=*/true);
+                                 float learning_rate, const RowAdmission& admission) {
+  prepare_writes(found, admission);
   apply_optimizer_steps(optimizer, learning_rate, spec_.dim, found.rows, gradients);
 }
 
-void RowTable::transform_found_rows(const FoundRows& found, const float* coefficients, MissingRows missing) {
-  if (missing == MissingRows::kCreate) create_missing_rows(found, /*initializes_rows=*/true);
+void RowTable::transform_found_rows(const FoundRows& found, const float* coefficients) {
+  prepare_writes(found);
   for (float* row : found.rows) {
     if (row != nullptr) transform_row(spec_, row, coefficients);
     coefficients += 2 * size_t{spec_.dim};
   }
 }
 
-void RowTable::assign_rows(std::span<const uint64_t> ids, const float* values, MissingRows missing) {
-  visit_rows(ids, get_record_bytes(), [&](size_t index, const FoundRows& found) {
-    if (missing == MissingRows::kCreate) create_missing_rows(found, /*initializes_rows=*/false);
-    for (float* row : found.rows) {
-      if (row != nullptr) {
-        std::copy_n(values + index * spec_.dim, spec_.dim, row);
-        initializer_.fill_state(row + spec_.dim);
-        prepare_warm_start(spec_, row + spec_.dim);
-      }
-      ++index;
+void RowTable::assign_found_rows(const FoundRows& found, const float* values, bool is_warm_start) {
+  prepare_writes(found, {}, /*initializes_rows=*/false);
+  for (float* row : found.rows) {
+    if (row != nullptr) {
+      std::copy_n(values, spec_.dim, row);
+      initializer_.fill_state(row + spec_.dim);
+      if (is_warm_start) prepare_warm_start(spec_, row + spec_.dim);
     }
-  });
-}
-
-void RowTable::reset_states(std::span<const uint64_t> ids) {
-  for (const uint64_t id : ids) {
-    if (float* row = find_row(id)) initializer_.fill_state(row + spec_.dim);
+    values += spec_.dim;
   }
 }
 
-void RowTable::assign_states(std::span<const uint64_t> ids, const float* states, MissingRows missing) {
+void RowTable::assign_found_states(const FoundRows& found, const float* states) {
+  prepare_writes(found);
   const size_t state_dim = get_state_dim(spec_);
-  for (const uint64_t id : ids) {
-    float* row = find_row(id);
-    if (row == nullptr && missing == MissingRows::kCreate) {
-      row = find_or_append_row(id).first;
-      initializer_.fill_values(id, row);
-    }
+  for (float* row : found.rows) {
     if (row != nullptr) std::copy_n(states, state_dim, row + spec_.dim);
     states += state_dim;
   }
 }
 
-void RowTable::export_records(uint64_t first_row_index, size_t row_count, std::byte* records) const {
-  CHAINPS_CHECK(first_row_index <= get_row_count() && row_count <= get_row_count() - first_row_index);
-  rows_.copy_records(static_cast<RowIndex>(first_row_index), row_count, records);
+void RowTable::raise_cutoff(WriteRank cutoff, ExpiryCause cause) {
+  cutoff = std::min(cutoff, get_first_rank(time_));  // Or a row could expire as it is created.
+  if (cutoff <= cutoff_) return;
+  cutoff_ = cutoff;
+  expiry_cause_ = cause;
 }
 
-void RowTable::import_records(std::span<const std::byte> records, ExistingRows existing) {
-  const size_t record_bytes = get_record_bytes();
-  const size_t row_bytes = record_bytes - sizeof(uint64_t);
-  CHAINPS_CHECK(records.size() % record_bytes == 0);
-  // New records are written sequentially, so only the buckets need prefetching, and copying overlaps their misses.
-  for (size_t offset = 0; offset < records.size(); offset += record_bytes) {
-    const size_t prefetch_offset = offset + kImportPrefetchDistance * record_bytes;
-    if (prefetch_offset < records.size()) row_indexes_.prefetch_buckets(read_record_id(&records[prefetch_offset]));
-    const uint64_t id = read_record_id(&records[offset]);
-    const auto [row, is_new] = find_or_append_row(id);
-    if (is_new || existing == ExistingRows::kOverwrite) std::memcpy(row, &records[offset + sizeof(id)], row_bytes);
+WriteRank RowTable::estimate_cutoff(uint64_t row_count) const {
+  constexpr size_t kMinSampleCount = 4096;
+  CHAINPS_CHECK(row_count < get_row_count());
+  std::vector<WriteRank> ranks;
+  // A partition is a uniform sample, because positions are hashes.
+  for (std::optional<RingPosition> position = 0; position && ranks.size() < kMinSampleCount;) {
+    const RowStore::PartitionView partition = rows_.view_partition(*position);
+    partition.rows.for_each_record([&](const std::byte* record, RingPosition record_position) {
+      ranks.push_back(get_write_rank(record, record_position));
+    });
+    position = partition.next_position;
   }
+  const auto kept_count = static_cast<ptrdiff_t>(row_count * ranks.size() / get_row_count());
+  const auto newest_expired = ranks.end() - kept_count - 1;
+  std::ranges::nth_element(ranks, newest_expired);
+  return *newest_expired + 1;
+}
+
+void RowTable::count_expired_rows(size_t row_count) {
+  (expiry_cause_ == ExpiryCause::kTtl ? discard_counts_.expired_rows : discard_counts_.evicted_rows) += row_count;
+}
+
+size_t RowTable::sweep_partition() {
+  if (!sweep_) sweep_ = {cutoff_, RecordKind::kRow, 0};
+  const uint64_t previous_row_count = get_row_count();
+  size_t examined_count = 0;
+  const auto next_position =
+      obtain_store(sweep_->kind)
+          .erase_records_if(sweep_->position, [&](const std::byte* record, RingPosition position) {
+            ++examined_count;
+            return has_expired(record, position);
+          });
+  count_expired_rows(previous_row_count - get_row_count());
+  if (next_position) {
+    sweep_->position = *next_position;
+  } else if (sweep_->kind == RecordKind::kRow && push_counters_) {
+    sweep_ = {sweep_->cutoff, RecordKind::kPushCounter, 0};
+  } else {
+    swept_cutoff_ = std::exchange(sweep_, {})->cutoff;
+  }
+  return examined_count;
+}
+
+void RowTable::import_record(RecordKind kind, uint64_t id, RowTime write_time, const std::byte* payload) {
+  const bool has_expired = (get_first_rank(write_time) | static_cast<uint32_t>(rows_.get_position(id))) < cutoff_;
+  if (has_expired || find_row(id) != nullptr) return;
+  if (kind == RecordKind::kPushCounter && find_live_record(push_counters_.get(), id) != nullptr) return;
+  std::byte* record = create_record(kind, id);
+  set_write_time(record, write_time);
+  std::memcpy(record + kRecordHeaderBytes, payload, get_record_bytes(kind) - kRecordHeaderBytes);
+  finish_batch();
+}
+
+void RowTable::take_records(RowTable& whole, const Arc& arc) {
+  for (const RecordKind kind : kRecordKinds) {
+    if (whole.find_store(kind) != nullptr) obtain_store(kind).take_records(whole.obtain_store(kind), arc);
+  }
+  cutoff_ = whole.cutoff_;
+  swept_cutoff_ = whole.swept_cutoff_;
+  sweep_.reset();
+  expiry_cause_ = whole.expiry_cause_;
+  discard_counts_ = std::exchange(whole.discard_counts_, {});
 }
 
 }  // namespace chainps

@@ -90,13 +90,12 @@ void extend_thread_sample(const ServerNode& node, ServerThreadSample& sample) {
     sample.retained_bytes += log->get_retained_bytes();
     sample.staged_bytes += state.sessions.get_staged_bytes();
     sample.session_record_count += state.sessions.get_record_count();
-    for (const auto& [id, rows] : state.tables.get_own_rows().get_tables()) {
+    for (const auto& [id, rows] : state.tables.get_tables()) {
       ++table_count;
       TableSample& table = sample.tables[id];
       if (table.name.empty()) table.name = rows->get_spec().name;
       table.row_count += rows->get_row_count();
-      table.allocated_bytes +=
-          round_up(sizeof(RowTable), kCacheLineBytes) + rows->compute_allocated_bytes(rows->get_row_count());
+      table.allocated_bytes += round_up(sizeof(RowTable), kCacheLineBytes) + rows->get_allocated_bytes();
     }
   }
 }

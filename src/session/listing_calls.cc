@@ -14,15 +14,15 @@ void CountRowsCall::handle_success(const Reply& reply) {
   row_count_ += decode_value<ListRowsReply>(reply.body)->row_count;
 }
 
-void ListIdsCall::request_ids(const Arc& arc, uint64_t first_row_index) {
+void ListIdsCall::request_ids(const Arc& arc, RingPosition first_position) {
   send_request(encode_frame(RequestHeader{.operation = Operation::kListRows, .arc = arc},
-                            ListRowsRequest{table_, arc, first_row_index, ids_per_request_}));
+                            ListRowsRequest{table_, first_position, ids_per_request_}));
 }
 
 void ListIdsCall::handle_success(const Reply& reply) {
   const ListRowsReply rows = *decode_value<ListRowsReply>(reply.body);
   ids_.insert(ids_.end(), rows.ids.begin(), rows.ids.end());
-  if (rows.next_row_index < rows.row_count) request_ids(reply.arc, rows.next_row_index);
+  if (rows.next_position) request_ids(reply.arc, *rows.next_position);
 }
 
 void ListSessionsCall::send_requests() { send_request(make_request({.operation = Operation::kListSessions})); }

@@ -23,7 +23,7 @@ class CountRowsCall final : public RangeCall {
   uint64_t& row_count_;
 };
 
-/// Appends the id of each row that is stored when the call starts, and of some later ones. A split repeats ids.
+/// Appends the id of each row that is stored throughout the call, and of some that are stored for a part of it.
 class ListIdsCall final : public RangeCall {
  public:
   ListIdsCall(Router& router, Completion completion, TableId table, std::vector<uint64_t>& ids,
@@ -33,7 +33,7 @@ class ListIdsCall final : public RangeCall {
  private:
   void send_requests() override { request_ids({}, 0); }
   void handle_success(const Reply& reply) override;
-  void request_ids(const Arc& arc, uint64_t first_row_index);
+  void request_ids(const Arc& arc, RingPosition first_position);
 
   TableId table_;
   std::vector<uint64_t>& ids_;

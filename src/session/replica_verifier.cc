@@ -17,7 +17,7 @@ class ReplicaVerifier::RangeScan final : public RequestGroup {
  private:
   using Digests = std::map<ServerId, DigestReply>;
 
-  void request_digests(DigestCursor cursor) {
+  void request_digests(RowCursor cursor) {
     cancel_requests();
     digests_.clear();
     send_request(encode_frame(RequestHeader{.operation = Operation::kDigest, .arc = arc_}, cursor));
@@ -25,7 +25,7 @@ class ReplicaVerifier::RangeScan final : public RequestGroup {
 
   void handle_reply(const Reply& reply) override {
     if (!reply.status.is_ok()) return verifier_.finish_verification(reply.status);
-    if (reply.arc != arc_) return verifier_.start_scans(arc_);  // A split invalidates the cursor.
+    if (reply.arc != arc_) return verifier_.start_scans(arc_);  // Each part has its own result.
 
     const DigestReply digest = *decode_value<DigestReply>(reply.body);
     Digests& digests = digests_[reply.index];

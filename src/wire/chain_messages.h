@@ -41,7 +41,7 @@ inline constexpr LogIndex kNextBatch{1};
 ///     kCachedEntry       successor       request number         the entry's RequestHeader; see chain/relay_cache.h
 ///     kStreamBegin       joiner          last applied entry     RangeSnapshot
 ///     kStreamFragment    joiner                                 a staged kRequest frame
-///     kStreamChunk       joiner          chunk number           records of `table`
+///     kStreamChunk       joiner          chunk number           records of `table`; see range/stream_messages.cc
 ///     kStreamReplay      former member   chunk number           applied entries, instead of rows; the first is empty
 ///     kStreamApply       joiner          last applied entry
 ///     kStreamEnd         joiner
@@ -56,7 +56,7 @@ struct ChainHeader {
   Epoch epoch{};
   LogIndex index{};  // Some types have another value here, as listed above.
   TableId table{};
-  uint32_t format_version = 0;  // Of the body of kStreamBegin, which files hold too. Version 1 wrote 0.
+  uint32_t format_version = 0;  // Of kStreamBegin and kStreamChunk, which files hold. Up to 1 and 3 it was 0.
 };
 
 inline bool is_valid_chain_message(const Buffer& frame) {

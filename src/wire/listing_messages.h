@@ -12,18 +12,16 @@ namespace chainps {
 
 inline constexpr uint32_t kMaxListedIdCount = 8192;
 
-/// Asks for the ids of consecutive rows. Rows are never deleted, and all replicas keep them in creation order, so
-/// `first_row_index` stays valid through pushes and failovers.
+/// Asks for the ids of rows in the order of their ring positions, which no deletion, failover or split changes.
 struct ListRowsRequest {
   TableId table{};
-  Arc arc;  // Of the range to which `first_row_index` refers. A split renumbers the rows, so other arcs start at 0.
-  uint64_t first_row_index = 0;
+  RingPosition first_position = 0;
   uint32_t max_id_count = 0;  // A server returns at most kMaxListedIdCount.
 };
 
 struct ListRowsReply {
-  uint64_t row_count = 0;  // Of the table in this range.
-  uint64_t next_row_index = 0;
+  uint64_t row_count = 0;  // Of the table in this range, including expired rows that are not swept yet.
+  std::optional<RingPosition> next_position;  // Nullopt after the last row.
   std::vector<uint64_t> ids;
 };
 

@@ -6,6 +6,7 @@
 #include "wire/listing_messages.h"
 #include "wire/row_records.h"
 #include "wire/sections.h"
+#include "wire/time_entry.h"
 
 namespace chainps {
 namespace {
@@ -106,11 +107,13 @@ Status validate_request(const Buffer& frame) {
     case Operation::kDropTable:
       return validate_body<TableId>(frame);
     case Operation::kDigest:
-      return validate_body<DigestCursor>(frame);
+      return validate_body<RowCursor>(frame);
     case Operation::kImportRows:
       return validate_import_request(frame);
     case Operation::kListRows:
       return validate_body<ListRowsRequest>(frame);
+    case Operation::kAdvanceTime:
+      return validate_body<TimeEntry>(frame);
     case Operation::kListSessions:
     case Operation::kCommit:
     case Operation::kResolve:

@@ -40,11 +40,12 @@ enum class Operation : uint16_t {
   kBarrier = 6,       // No body. Reply: BarrierReply.
   kCreateTableVersion3 = 7,  // In files up to format version 3. Body: TableRecord in that format.
   kDropTable = 8,            // Body: TableId.
-  kDigest = 9,               // Body: DigestCursor. Every member replies, with a DigestReply.
+  kDigest = 9,               // Body: RowCursor. Every member replies, with a DigestReply.
   kImportRows = 10,          // Body: records with optimizer state (wire/row_records.h). Only a restore sends it.
   kListRows = 11,            // Body: ListRowsRequest (wire/listing_messages.h). Reply: ListRowsReply.
   kListSessions = 12,        // No body. Reply: ListSessionsReply.
   kCreateTable = 13,         // Body: TableRecord. It also replaces a definition that it supersedes.
+  kAdvanceTime = 14,         // Body: TimeEntry (wire/time_entry.h). Only the head creates it.
 };
 
 /// A member that receives a request from its client, relays it upstream to the head, and answers it in place of the
@@ -210,12 +211,13 @@ struct BarrierReply {
   LogIndex oldest_staged_index{};  // kMaxLogIndex if no fragment awaits its commit.
 };
 
-/// A position in a scan of a range's state. The scan starts at the default value.
-struct DigestCursor {
+/// A point in a scan of a range, which visits the tables by id and their rows by ring position. The scan starts at the
+/// default value.
+struct RowCursor {
   TableId table{};
-  uint64_t row_index = 0;
+  RingPosition position = 0;
 
-  bool operator==(const DigestCursor&) const = default;
+  auto operator<=>(const RowCursor&) const = default;
 };
 
 /// Replicas are identical if their replies with equal ReplyHeader::index agree throughout a scan.
@@ -223,7 +225,7 @@ struct DigestReply {
   ServerId server{};
   uint64_t digest = 0;
   uint64_t row_count = 0;
-  DigestCursor next;
+  RowCursor next;
   bool is_last = false;
 };
 

@@ -8,12 +8,12 @@
 namespace chainps {
 
 Buffer build_import_request(RequestHeader header, TableId table, size_t record_bytes,
-                            std::span<const std::byte> records) {
+                            std::span<const std::byte> records, ImportLayout layout) {
   header.operation = Operation::kImportRows;
   Buffer request = allocate_frame(header, sizeof(ImportHeader) + records.size());
   std::byte* body = get_body<RequestHeader>(request).data();
   *reinterpret_cast<ImportHeader*>(body) = {table, static_cast<uint32_t>(record_bytes),
-                                            static_cast<uint32_t>(records.size() / record_bytes)};
+                                            static_cast<uint32_t>(records.size() / record_bytes), layout};
   std::ranges::copy(records, body + sizeof(ImportHeader));
   return request;
 }
@@ -23,7 +23,7 @@ Status validate_import_request(const Buffer& request) {
   bool is_valid = body_bytes >= sizeof(ImportHeader);
   if (is_valid) {
     const auto header = get_header<ImportHeader>(request.slice(sizeof(RequestHeader), sizeof(ImportHeader)));
-    is_valid = header.record_bytes >= sizeof(uint64_t) &&
+    is_valid = header.layout <= ImportLayout::kPushCounters && header.record_bytes >= sizeof(uint64_t) &&
                size_t{header.record_bytes} * header.row_count <= body_bytes - sizeof(ImportHeader);
   }
   if (!is_valid) return make_status(StatusCode::kInvalidArgument, "the imported rows do not fit {} bytes", body_bytes);
@@ -43,7 +43,8 @@ Buffer restrict_import_request(const Buffer& request, const Arc& arc) {
     if (arc.contains(get_ring_position(rows.header.table, id)))
       records.insert(records.end(), record.begin(), record.end());
   });
-  return build_import_request(get_header<RequestHeader>(request), rows.header.table, rows.header.record_bytes, records);
+  return build_import_request(get_header<RequestHeader>(request), rows.header.table, rows.header.record_bytes, records,
+                              rows.header.layout);
 }
 
 }  // namespace chainps

@@ -114,7 +114,7 @@ std::vector<FuzzInput> generate_seeds() {
         build_row_request(make_header(kStage), {1, 2}, kDim, 1),
         allocate_frame(make_header(kBarrier), 0),
         build_row_request(make_header(kPull, 1), {2, 3}, kDim),
-        encode_frame(make_header(kDigest), DigestCursor{kTable}),
+        encode_frame(make_header(kDigest), RowCursor{kTable}),
         encode_frame(make_header(kListRows), ListRowsRequest{.table = kTable, .max_id_count = 1}),
         allocate_frame(make_header(kListSessions), 0),
         encode_frame(make_header(kDropTable), kTable),

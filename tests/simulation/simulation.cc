@@ -53,7 +53,7 @@ bool is_manager_request(const Buffer& frame) {
 bool is_idle(Cluster& cluster, const RangeConfig& range) {
   return cluster.is_repaired(range) && std::ranges::all_of(range.members, [&](ServerId member) {
            const RangeLog& log = *cluster.get_server(member).find_role(range)->get_log();
-           return log.get_retained_bytes() == 0 && !log.get_state().tables.is_shared();
+           return log.get_retained_bytes() == 0;
          });
 }
 

@@ -1,6 +1,7 @@
 #include "checkers/checkers.h"
 #include "cluster/cluster.h"
 #include "cluster/descriptions.h"
+#include "range/row_scan.h"
 #include "runtime/trace.h"
 #include "wire/codec.h"
 
@@ -12,10 +13,13 @@ std::vector<std::byte> serialize_replica(const SimulatedServer& server, const Ra
   const std::vector<SessionRecord> sessions = state.sessions.list_records();
   std::vector<std::byte> bytes(get_encoded_size(sessions));
   encode_value(sessions, bytes.data());
-  for (const auto& [id, table] : state.tables.get_tables()) {
+  const RangeTimeState time_state = state.tables.get_time_state();
+  bytes.resize(bytes.size() + get_encoded_size(time_state));
+  encode_value(time_state, bytes.data() + get_encoded_size(sessions));
+  for (RowScan scan; const auto chunk = scan.take_chunk(state.tables, SIZE_MAX);) {
     const size_t offset = bytes.size();
-    bytes.resize(offset + table->get_row_count() * table->get_record_bytes());
-    table->export_records(0, table->get_row_count(), bytes.data() + offset);
+    bytes.resize(offset + chunk->get_byte_count());
+    chunk->export_records(bytes.data() + offset);
   }
   return bytes;
 }

@@ -160,7 +160,7 @@ void CheckpointRestore::load_part(const std::string& directory, const Manifest& 
   CheckpointLoader loader(process.get_loop(), cluster.get_manager_addresses(), map, run_loop);
   if (part == manifest.ranges.size()) return loader.load_sessions(manifest);
   open_range_file(cluster.checkpoint_disk, directory, manifest, context_.random.draw_element(manifest.ranges[part]))
-      .read_rows(std::bind_front(&CheckpointLoader::load_records, &loader));
+      .read_records(std::bind_front(&CheckpointLoader::load_records, &loader));
   loader.flush_requests();
 }
 

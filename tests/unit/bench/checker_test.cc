@@ -36,7 +36,7 @@ class Model {
     const uint64_t id = plan.get_id(update.row);
     gradient_.assign(plan.get_table().dim, 0);
     gradient_[update.column] = plan.get_gradient(update);
-    rows_.apply_gradients({&id, 1}, gradient_.data(), 1, MissingRows::kCreate);
+    rows_.apply_gradients({&id, 1}, gradient_.data(), 1);
   }
 
   void apply_push(WorkerStep push) {

@@ -87,7 +87,7 @@ TEST_F(StagedFragmentsTest, ASnapshotWritesThemInStepsWhileTheyAreCommitted) {
 
   ManualFileSystem files;
   DataDirectory directory(files, {}, transport_, map_, ServerId{1});
-  const DiskContext disk{transport_, memory_, directory, kMiB, kMiB, kGiB};
+  const DiskContext disk{transport_, memory_, directory, kMiB, kGiB};
   log.set_persistence(std::make_unique<ReplicaWriter>(disk, Arc{}, log));
   RequestHeader commit = get_header<RequestHeader>(entries.back());
   commit.operation = Operation::kCommit;
@@ -110,7 +110,7 @@ TEST_F(StagedFragmentsTest, ASnapshotWritesThemInStepsWhileTheyAreCommitted) {
   }
   loaded_log->apply_entries(log.get_applied_index());
   const auto compute_state_digest = [](const RangeLog& replica) {
-    return compute_digest(replica.get_state(), {}, {}).digest;
+    return std::get<DigestReply>(compute_digest(replica.get_state(), {}, {}).body).digest;
   };
   EXPECT_EQ(loaded_log->get_state().tables.get_row_count(), log.get_state().tables.get_row_count());
   EXPECT_GT(log.get_state().tables.get_row_count(), 0);

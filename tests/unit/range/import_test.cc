@@ -45,7 +45,7 @@ class ImportTest : public testing::Test {
   }
 
   static uint64_t compute_row_digest(const RangeLog& log) {
-    return compute_digest(log.get_state(), {kTable}, {}).digest;
+    return std::get<DigestReply>(compute_digest(log.get_state(), {kTable}, {}).body).digest;
   }
 
   HeapMemory memory_;
@@ -54,14 +54,14 @@ class ImportTest : public testing::Test {
   RowScan scan_;
 };
 
-TEST_F(ImportTest, ACopyKeepsTheRowOrderOfItsSource) {
+TEST_F(ImportTest, ACopyGetsTheRowsOnBothSidesOfItsCursor) {
   import_rows({1, 2, 3});
   copy_message(build_begin_message({}, member_));
   try_copy_row();
-  import_rows({4, 5});
+  import_rows({4, 5, 6, 7, 8, 9, 10, 11, 12});
   while (try_copy_row()) {
   }
-  EXPECT_EQ(copy_->get_state().tables.get_row_count(), 5);
+  EXPECT_EQ(copy_->get_state().tables.get_row_count(), 12);
   EXPECT_EQ(compute_row_digest(*copy_), compute_row_digest(member_));
 }
 

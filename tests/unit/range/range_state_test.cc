@@ -159,7 +159,7 @@ TEST_F(RangeStateTest, ThePushOfAClosedAnonymousWorkerRemainsInACopyAndInAPartOf
   stage_push(1);
   state_.apply_entry(allocate_frame(make_header(Operation::kCloseSession, kFirstBallot, 1), 0));
   ASSERT_EQ(state_.sessions.get_record_count(), 0);
-  const RangeState copy(memory_, state_.take_snapshot());
+  RangeState copy(memory_, state_.take_snapshot());
   const RangeState part(copy, RangeId{1}, Arc{});
   ASSERT_EQ(part.tables.list_anonymous_pushes().size(), 1);
   EXPECT_EQ(part.tables.list_anonymous_pushes().front().worker, worker_);

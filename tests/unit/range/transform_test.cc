@@ -57,7 +57,7 @@ TEST_F(TransformTest, StartsFromTheInitialValueAndKeepsTheState) {
 
 TEST_F(TransformTest, SkipsARowThatACopyHasNotDelivered) {
   create_table(Optimizer::make_sgd(1));
-  tables_.set_missing_rows(MissingRows::kSkip);
+  tables_.set_copy_cursor(RowCursor{});
   transform_value(2, 1);
   write_pair(SectionKind::kReplace, 3, 1);
   EXPECT_EQ(tables_.get_row_count(), 0);

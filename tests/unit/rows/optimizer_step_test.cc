@@ -127,14 +127,12 @@ TEST_P(OptimizerTest, ExtremeValidInputLeavesEverythingFinite) {
                               choose_parameter()};
     TestTable table({"item", kDim, optimizer});
     ASSERT_TRUE(validate_table_spec(table.rows.get_spec()).is_ok());
-    table.rows.assign_rows(Ids{2}, Values(kDim, kAssignedValues[trial % kAssignedValues.size()]).data(),
-                           MissingRows::kCreate);
+    table.rows.assign_rows(Ids{2}, Values(kDim, kAssignedValues[trial % kAssignedValues.size()]).data());
     for (int step = 0; step < 10; ++step) {
       Values gradient(kDim, choose_value(magnitudes));
       for (float& value : gradient) value *= choose_value({-1, 0, 1});
       const float learning_rate = choose_parameter();
-      for (const uint64_t id : {1, 2})
-        table.rows.apply_gradients(Ids{id}, gradient.data(), learning_rate, MissingRows::kCreate);
+      for (const uint64_t id : {1, 2}) table.rows.apply_gradients(Ids{id}, gradient.data(), learning_rate);
       ASSERT_TRUE(std::ranges::all_of(table.read_rows({1, 2}), is_finite)) << "trial " << trial;
       ASSERT_TRUE(std::ranges::all_of(table.read_states({1, 2}), is_finite)) << "trial " << trial;
     }
@@ -143,7 +141,7 @@ TEST_P(OptimizerTest, ExtremeValidInputLeavesEverythingFinite) {
 
 TEST_P(OptimizerTest, ZeroLearningRateKeepsTheValues) {
   TestTable table({"item", 2, GetParam().optimizer, Initializer::make_constant(3)});
-  table.rows.apply_gradients(Ids{1}, Values{1, 0}.data(), 0, MissingRows::kCreate);
+  table.rows.apply_gradients(Ids{1}, Values{1, 0}.data(), 0);
   EXPECT_EQ(table.read_rows({1}), (Values{3, 3}));
 }
 
@@ -160,9 +158,9 @@ TEST_P(OptimizerTest, ZeroGradientKeepsAnAssignedRowAtAnyLearningRate) {
     optimizer.initial_accumulator = initial_accumulator;
     TestTable table({"item", 5, optimizer});
     table.apply_gradients({1}, make_random_values(5, 0));
-    table.rows.assign_rows(Ids{1}, assigned.data(), MissingRows::kCreate);
+    table.rows.assign_rows(Ids{1}, assigned.data());
     for (const float learning_rate : {1e-6F, 0.1F, 10.0F}) {
-      table.rows.apply_gradients(Ids{1}, Values(5).data(), learning_rate, MissingRows::kCreate);
+      table.rows.apply_gradients(Ids{1}, Values(5).data(), learning_rate);
       EXPECT_EQ(table.read_rows({1}), assigned) << "learning rate " << learning_rate;
     }
   }
@@ -178,7 +176,7 @@ TEST(FtrlTest, AssignedRowContinuesFromTheLinearTermThatYieldsIt) {
   for (const SimdLevel level : list_simd_levels()) {
     set_simd_level(level);
     TestTable table({"item", kDim, optimizer});
-    table.rows.assign_rows(Ids{5}, assigned.data(), MissingRows::kCreate);
+    table.rows.assign_rows(Ids{5}, assigned.data());
     ReferenceRow expected(assigned);
     for (size_t i = 0; i < kDim; ++i)
       expected.sums[i] = -assigned[i] * quadratic - std::copysign(optimizer.l1, assigned[i]);

@@ -17,15 +17,18 @@ TEST(RowTableTest, ReadsCreateNothing) {
   EXPECT_EQ(table.memory.get_allocated_bytes(), 0U);
 }
 
-TEST(RowTableTest, PredictsItsGrowthExactly) {
-  const TableSpec spec{"item", 3, Optimizer::make_sgd(1)};
-  const TestTable empty_table(spec);
-  TestTable table(spec);
-  for (uint64_t row_count = 1; row_count <= 200'000; ++row_count) {
-    const size_t expected_bytes = table.memory.get_allocated_bytes() + table.rows.compute_growth_bytes(1);
-    table.apply_gradients({row_count}, {1, 1, 1});
-    ASSERT_EQ(table.memory.get_allocated_bytes(), expected_bytes) << row_count;
-    ASSERT_EQ(empty_table.rows.compute_growth_bytes(row_count), expected_bytes) << row_count;
+TEST(RowTableTest, PredictsItsMemory) {
+  for (const uint32_t dim : {1U, 64U}) {
+    TestTable table({"item", dim, Optimizer::make_sgd(1)});
+    const Values gradients(size_t{1000} * dim);
+    for (uint64_t row_count = 1000; row_count <= 300'000; row_count += 1000) {
+      table.apply_gradients(make_sequential_ids(1000, row_count), gradients);
+      const auto byte_count = static_cast<double>(table.memory.get_allocated_bytes());
+      ASSERT_EQ(table.rows.get_allocated_bytes(), byte_count);
+      ASSERT_NEAR(table.rows.compute_allocated_bytes(row_count), byte_count, 0.09 * byte_count) << row_count;
+      ASSERT_NEAR(TestTable(table.rows.get_spec()).rows.compute_growth_bytes(row_count), byte_count, 0.2 * byte_count)
+          << row_count;
+    }
   }
 }
 
@@ -40,17 +43,19 @@ TEST(RowTableTest, AssignmentResetsTheOptimizerState) {
   TestTable table({"item", 1, Optimizer::make_adam(1, 0.5, 0.75)});
   table.apply_gradients({1}, {4});
   EXPECT_EQ(table.read_states({1}), (Values{2, 4, 1}));
-  table.rows.assign_rows(Ids{1, 2}, Values{5, 6}.data(), MissingRows::kCreate);
+  table.rows.assign_rows(Ids{1, 2}, Values{5, 6}.data());
   EXPECT_EQ(table.read_rows({1, 2}), (Values{5, 6}));
   EXPECT_EQ(table.read_states({1, 2}), Values(6, 0));
 }
 
-TEST(RowTableTest, SkipWritesOnlyExistingRows) {
+TEST(RowTableTest, AnIncompleteCopyCreatesOnlyTheRowsBeforeItsCursor) {
   TestTable table({"item", 1, Optimizer::make_sgd(1)});
-  table.apply_gradients({2}, {1});
-  table.rows.assign_rows(Ids{1, 2}, Values{10, 20}.data(), MissingRows::kSkip);
-  table.apply_gradients({1, 2, 3}, {1, 2, 3}, MissingRows::kSkip);
-  EXPECT_EQ(table.read_rows({1, 2, 3}), (Values{0, 18, 0}));
+  Ids ids{1, 2, 3};
+  std::ranges::sort(ids, {}, PositionFunction({}));
+  table.rows.set_first_missing_position(get_ring_position({}, ids[1]));
+  table.rows.assign_rows(ids, Values{10, 20, 30}.data());
+  table.apply_gradients(ids, {1, 2, 3});
+  EXPECT_EQ(table.read_rows(ids), (Values{9, 0, 0}));
   EXPECT_EQ(table.rows.get_row_count(), 1U);
 }
 
@@ -59,7 +64,7 @@ TEST(RowTableTest, KeepsRowsOfEveryWidthAcrossChunks) {
     TestTable table({"item", dim});
     const Ids ids = make_sequential_ids(2'500'000 / (dim + 2));
     const Values values = make_random_values(ids.size() * dim, dim);
-    table.rows.assign_rows(ids, values.data(), MissingRows::kCreate);
+    table.rows.assign_rows(ids, values.data());
     EXPECT_EQ(table.read_rows(ids), values) << "dim " << dim;
   }
 }
@@ -67,8 +72,8 @@ TEST(RowTableTest, KeepsRowsOfEveryWidthAcrossChunks) {
 TEST(RowTableTest, DistinguishesIdsWithTheSameIndexHash) {
   std::unordered_map<uint32_t, uint64_t> ids_by_hash;
   uint64_t id = 0;
-  while (ids_by_hash.emplace(mix_bits(id) >> 32, id).second) ++id;
-  const Ids ids{id, ids_by_hash.at(mix_bits(id) >> 32)};
+  while (ids_by_hash.emplace(get_ring_position({}, id), id).second) ++id;
+  const Ids ids{id, ids_by_hash.at(get_ring_position({}, id))};
   TestTable table({"item", 1, Optimizer::make_sgd(1)});
   table.apply_gradients({id}, {-1});
   EXPECT_EQ(table.read_rows(ids), (Values{1, 0}));
@@ -104,48 +109,12 @@ TEST(RowTableTest, FindsRowsThroughoutTheGrowthOfTheIndex) {
   check_lookups_during_growth(make_sequential_ids(300'000));
 }
 
-TEST(RowTableTest, FindsRowsWhoseHashesOverflowOneSegment) {
+TEST(RowTableTest, FindsRowsThatCrowdOneArcAndFewBuckets) {
   Ids ids;
   for (uint64_t id = 0; ids.size() < 24'000; ++id) {
-    if (mix_bits(id) >> 60 == 0) ids.push_back(id);
+    if ((get_ring_position({}, id) & 0xc0000000c0000000) == 0) ids.push_back(id);
   }
   check_lookups_during_growth(ids);
-}
-
-TEST(RowTableTest, RecordsAreUnpaddedAndInCreationOrder) {
-  TestTable table({"item", 1, Optimizer::make_sgd(1)});
-  table.apply_gradients({9, 4}, {-1, -2});
-  const std::vector<uint32_t> expected{9, 0, std::bit_cast<uint32_t>(1.0F), 4, 0, std::bit_cast<uint32_t>(2.0F)};
-  EXPECT_TRUE(std::ranges::equal(table.export_records(0, 2), std::as_bytes(std::span(expected))));
-}
-
-TEST(RowTableTest, ImportOverwritesExistingRows) {
-  const TableSpec spec{"item", 1, Optimizer::make_adam(1)};
-  TestTable source(spec);
-  TestTable target(spec);
-  source.apply_gradients({1, 2}, {1, 2});
-  target.apply_gradients({1}, {-5});
-  target.rows.import_records(source.export_records(0, 2));
-  EXPECT_EQ(target.hash_records(), source.hash_records());
-}
-
-TEST(RowTableTest, CopyInterleavedWithUpdatesEndsIdentical) {
-  const TableSpec spec{"item", 5, Optimizer::make_adam(0.1F), Initializer::make_normal(0, 1)};
-  TestTable source(spec);
-  TestTable target(spec);
-  source.apply_gradients(make_sequential_ids(20'000), make_random_values(20'000 * spec.dim, 0));
-  uint64_t counter = 0;
-  for (uint64_t copied_count = 0; copied_count < source.rows.get_row_count();
-       copied_count = target.rows.get_row_count()) {
-    Ids ids(70);
-    for (uint64_t& id : ids) id = mix_bits(++counter) % 40'000;
-    const Values gradients = make_random_values(ids.size() * spec.dim, counter);
-    source.apply_gradients(ids, gradients);
-    target.apply_gradients(ids, gradients, MissingRows::kSkip);
-    const size_t row_count = std::min<size_t>(100, source.rows.get_row_count() - copied_count);
-    target.rows.import_records(source.export_records(copied_count, row_count));
-  }
-  EXPECT_EQ(target.hash_records(), source.hash_records());
 }
 
 TEST(RowTableTest, MemoryIsProportionalToTheRowCountAndIsFreed) {
@@ -154,9 +123,9 @@ TEST(RowTableTest, MemoryIsProportionalToTheRowCountAndIsFreed) {
     RowTable table({"item", 64}, memory);
     const Values row(64);
     for (uint64_t id = 1; id <= 400'000; ++id) {
-      table.assign_rows({&id, 1}, row.data(), MissingRows::kCreate);
+      table.assign_rows({&id, 1}, row.data());
       const double ratio = static_cast<double>(memory.get_allocated_bytes()) / (id * row.size() * sizeof(float));
-      ASSERT_LE(ratio, id < 100'000 ? 1.3 : 1.11) << id << " rows";
+      ASSERT_LE(ratio, id < 100'000 ? 1.3 : 1.125) << id << " rows";
     }
   }
   EXPECT_EQ(memory.get_allocated_bytes(), 0U);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <numeric>
+#include <set>
 #include <vector>
 
 #include "base/hash.h"
@@ -28,20 +29,29 @@ struct TestTable {
     return states;
   }
 
-  void apply_gradients(const Ids& ids, const Values& gradients, MissingRows missing = MissingRows::kCreate) {
-    rows.apply_gradients(ids, gradients.data(), rows.get_spec().optimizer.learning_rate, missing);
+  void apply_gradients(const Ids& ids, const Values& gradients, const RowAdmission& admission = {}) {
+    std::set<uint64_t> new_ids;
+    for (const uint64_t id : rows.list_missing_ids(ids)) {
+      if (new_ids.insert(id).second) created_ids.push_back(id);
+    }
+    rows.apply_gradients(ids, gradients.data(), rows.get_spec().optimizer.learning_rate, admission);
   }
 
-  [[nodiscard]] std::vector<std::byte> export_records(uint64_t first_row_index, size_t row_count) const {
-    std::vector<std::byte> records(row_count * rows.get_record_bytes());
-    rows.export_records(first_row_index, row_count, records.data());
-    return records;
-  }
-
+  /// Hashes the id, values and state of each of `created_ids`.
   [[nodiscard]] uint64_t hash_records(uint64_t seed = 0) const {
-    return hash_bytes(export_records(0, rows.get_row_count()), seed);
+    std::vector<std::byte> records;
+    const auto append_bytes = [&](const auto& words) {
+      std::ranges::copy(std::as_bytes(std::span(words)), std::back_inserter(records));
+    };
+    for (const uint64_t id : created_ids) {
+      append_bytes(Ids{id});
+      append_bytes(read_rows({id}));
+      append_bytes(read_states({id}));
+    }
+    return hash_bytes(records, seed);
   }
 
+  Ids created_ids;  // By apply_gradients().
   HeapMemory memory;
   RowTable rows;
 };

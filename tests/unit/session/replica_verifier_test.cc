@@ -29,7 +29,7 @@ class ReplicaVerifierTest : public ScriptedTest {
 TEST_F(ReplicaVerifierTest, DetectsADifferenceLateInTheScan) {
   send_digests(requests_[0], {1, 2, 3}, 5, false);
   const Request next = take_request(Operation::kDigest);
-  EXPECT_EQ(decode_value<DigestCursor>(get_body<RequestHeader>(next.frame))->row_index, 10U);
+  EXPECT_EQ(decode_value<RowCursor>(get_body<RequestHeader>(next.frame))->position, 10U);
   send_digests(next, {2}, 7);
   send_digests(next, {1, 3}, 6);
   ASSERT_EQ(results_.size(), 2U);

@@ -10,43 +10,27 @@
 namespace chainps {
 namespace {
 
-std::vector<std::byte> export_table(const TableSet& tables) {
-  const RowTable& table = *tables.get_tables().at(kTable);
-  std::vector<std::byte> records(table.get_row_count() * table.get_record_bytes());
-  table.export_records(0, table.get_row_count(), records.data());
-  return records;
-}
-
-Buffer build_fragment(uint64_t first_id, size_t row_count) {
-  std::vector<uint64_t> ids(row_count);
-  std::iota(ids.begin(), ids.end(), first_id);
-  return build_row_request({}, ids, 3, static_cast<float>(first_id + 1));
-}
-
-TEST(RowSeparation, EndsWithTheRowsOfARangeThatWasNeverShared) {
-  const Arc left_arc{0, UINT64_MAX / 2};
-  const Arc right_arc{UINT64_MAX / 2 + 1, UINT64_MAX};
-  const TableRecord record{kTable, {"item", 3, Optimizer::make_adagrad(1)}};
+TEST(SplitRange, MovesTheRowsWithoutMoreMemory) {
   HeapMemory memory;
   TableSet whole(memory);
-  TableSet expected(memory);
-  whole.create_table(record);
-  expected.create_table(record);
-  whole.apply_fragment(build_fragment(0, 100));
-  expected.apply_fragment(restrict_request(build_fragment(0, 100), {}, left_arc));
+  whole.create_table({kTable, {"item", 16, Optimizer::make_sgd(1)}});
+  std::vector<uint64_t> ids(200'000);
+  std::iota(ids.begin(), ids.end(), 0);
+  whole.apply_fragment(build_row_request({}, ids, 16, -1));
+  const size_t whole_bytes = memory.get_allocated_bytes();
 
-  TableSet left(whole, left_arc);
-  TableSet right(whole, right_arc);
-  for (uint64_t first_id = 0; left.separate_rows(256); first_id += 5) {
-    const Buffer fragment = build_fragment(first_id, 60);
-    left.apply_fragment(restrict_request(fragment, {}, left_arc));
-    right.apply_fragment(restrict_request(fragment, {}, right_arc));
-    expected.apply_fragment(restrict_request(fragment, {}, left_arc));
+  const Arc middle_arc{UINT64_MAX / 3, UINT64_MAX / 7 * 5};
+  const TableSet middle(whole, middle_arc);
+  EXPECT_LE(memory.get_allocated_bytes(), whole_bytes + whole_bytes / 100);
+  std::array<float, 16> row{};
+  for (const uint64_t id : ids) {
+    const bool is_moved = middle_arc.contains(get_ring_position(kTable, id));
+    middle.find_table(kTable)->read_rows({&id, 1}, row.data());
+    ASSERT_EQ(row[0], is_moved ? 1 : 0);
+    whole.find_table(kTable)->read_rows({&id, 1}, row.data());
+    ASSERT_EQ(row[0], is_moved ? 0 : 1);
   }
-
-  EXPECT_FALSE(left.is_shared());
-  EXPECT_EQ(export_table(left), export_table(expected));
-  EXPECT_EQ(left.get_state_bytes(), expected.get_state_bytes());
+  EXPECT_EQ(middle.get_row_count() + whole.get_row_count(), ids.size());
 }
 
 TEST(SplitRange, ThePartsTogetherReserveAboutAsMuchAsTheWhole) {
@@ -81,7 +65,8 @@ TEST(SplitRange, SharesTheStagedFragmentsAndAppliesEachRowOnce) {
   }
   std::vector<float> row(kStagedDim);
   for (uint64_t id = 0; id < 4 * kStagedFragmentCount; ++id) {
-    first.get_state().tables.find_table(kTable)->read_rows({&id, 1}, row.data());  // The parts still share it.
+    const RangeLog& part = get_ring_position(kTable, id) <= UINT64_MAX / 2 ? first : second;
+    part.get_state().tables.find_table(kTable)->read_rows({&id, 1}, row.data());
     EXPECT_EQ(row[0], 1);
   }
 }

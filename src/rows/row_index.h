@@ -1,0 +1,156 @@
+#pragma once
+
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <cstring>
+
+#include "ring/arc.h"
+#include "rows/memory_source.h"
+#include "rows/record.h"
+
+namespace chainps {
+
+/// Linux maps nothing above 48 bits unless a program asks for it.
+inline constexpr uint32_t kAddressBits = 48;
+inline constexpr uint64_t kAddressMask = (uint64_t{1} << kAddressBits) - 1;
+
+/// One cache line of a RowIndex. A slot has a record's address and 15 bits of its position, so the caller confirms a
+/// match against the record's id.
+struct alignas(kCacheLineBytes) IndexBucket {
+  static constexpr uint32_t kSlotCount = 8;
+  static constexpr uint32_t kAddressBytes = kAddressBits / 8;
+  static constexpr uint16_t kEmptyTag = 0;
+  static constexpr uint16_t kTombstoneTag = 1;
+
+  std::array<std::byte, size_t{kSlotCount} * kAddressBytes> addresses{};
+  std::array<uint16_t, kSlotCount> tags{};
+
+  static uint16_t get_tag(RingPosition position) { return static_cast<uint16_t>(position) | 2U; }
+
+  /// Returns a bit mask of the slots that have `tag`.
+  [[nodiscard]] uint32_t match_slots(uint16_t tag) const {
+#ifdef __SSE2__
+    const __m128i words =
+        _mm_cmpeq_epi16(*reinterpret_cast<const __m128i*>(tags.data()), _mm_set1_epi16(static_cast<int16_t>(tag)));
+    return _mm_movemask_epi8(_mm_packs_epi16(words, _mm_setzero_si128()));
+#else
+    uint32_t slots = 0;
+    for (uint32_t slot = 0; slot < kSlotCount; ++slot) slots |= uint32_t{tags[slot] == tag} << slot;
+    return slots;
+#endif
+  }
+
+  /// A probe sequence continues past a full bucket.
+  [[nodiscard]] bool is_full() const { return match_slots(kEmptyTag) == 0; }
+
+  /// The result for slot kSlotCount is meaningless, but may be computed.
+  [[nodiscard]] std::byte* get_record(uint32_t slot) const {
+    uintptr_t word = 0;
+    std::memcpy(&word, reinterpret_cast<const std::byte*>(this) + size_t{slot} * kAddressBytes, sizeof(word));
+    return std::bit_cast<std::byte*>(word & kAddressMask);
+  }
+
+  void set_record(uint32_t slot, const std::byte* record) {
+    std::memcpy(&addresses[size_t{slot} * kAddressBytes], static_cast<const void*>(&record), kAddressBytes);
+  }
+};
+static_assert(sizeof(IndexBucket) == kCacheLineBytes);
+
+/// The buckets of a RowIndex, which are probed linearly. At least one is not full.
+struct BucketSpan {
+  const IndexBucket* buckets;
+  uint32_t count;
+
+  /// A partition's positions share their high bits, so the low ones select the bucket.
+  [[nodiscard]] const IndexBucket* get_home_bucket(RingPosition position) const {
+    return buckets + (uint64_t{static_cast<uint32_t>(position)} * count >> 32);
+  }
+  [[nodiscard]] const IndexBucket* get_next_bucket(const IndexBucket* bucket) const {
+    return bucket + 1 == buckets + count ? buckets : bucket + 1;
+  }
+
+  struct Slot {
+    const IndexBucket* bucket = nullptr;  // Null if the id is absent.
+    uint32_t index = 0;
+  };
+
+  [[nodiscard]] Slot find_slot(RingPosition position, uint64_t id) const {
+    for (const IndexBucket* bucket = get_home_bucket(position);; bucket = get_next_bucket(bucket)) {
+      for (uint32_t slots = bucket->match_slots(IndexBucket::get_tag(position)); slots != 0; slots &= slots - 1) {
+        const uint32_t index = std::countr_zero(slots);
+        if (read_record_id(bucket->get_record(index)) == id) return {bucket, index};
+      }
+      if (!bucket->is_full()) return {};
+    }
+  }
+
+  [[nodiscard]] std::byte* find_record(RingPosition position, uint64_t id) const {
+    const auto [bucket, index] = find_slot(position, id);
+    return bucket != nullptr ? bucket->get_record(index) : nullptr;
+  }
+};
+
+/// The hash table of one partition, from id to record. It has a fixed size: its owner resets and refills it.
+class RowIndex {
+ public:
+  explicit RowIndex(MemorySource& memory) : memory_(memory) {}
+  ~RowIndex() { reset_buckets(0); }
+  RowIndex(const RowIndex&) = delete;
+  RowIndex& operator=(const RowIndex&) = delete;
+
+  /// Returns the memory per entry, averaged over the loads between two resets.
+  static constexpr double get_mean_entry_bytes() { return 8 * 200.0 / (kInitialLoadPercent + kMaxLoadPercent); }
+
+  [[nodiscard]] BucketSpan get_buckets() const {
+    return bucket_count_ > 0 ? BucketSpan{buckets_, bucket_count_} : BucketSpan{&kEmptyBucket, 1};
+  }
+  [[nodiscard]] size_t get_allocated_bytes() const { return bucket_count_ * sizeof(IndexBucket); }
+  [[nodiscard]] bool has_room() const { return 100 * (used_slot_count_ + 1) <= kMaxLoadPercent * get_slot_count(); }
+  /// Whether a reset for `entry_count` entries would free over half of the memory.
+  [[nodiscard]] bool is_oversized(size_t entry_count) const {
+    return 2 * compute_bucket_count(entry_count) < bucket_count_;
+  }
+
+  /// Removes all entries, and makes room for `entry_count` and some more.
+  void reset_buckets(size_t entry_count);
+
+  /// The id must be absent, and has_room() true.
+  void insert_entry(RingPosition position, const std::byte* record) {
+    const BucketSpan span = get_buckets();
+    for (const IndexBucket* bucket = span.get_home_bucket(position);; bucket = span.get_next_bucket(bucket)) {
+      const uint32_t slots =
+          bucket->match_slots(IndexBucket::kEmptyTag) | bucket->match_slots(IndexBucket::kTombstoneTag);
+      if (slots == 0) continue;
+      const uint32_t slot = std::countr_zero(slots);
+      used_slot_count_ += bucket->tags[slot] == IndexBucket::kEmptyTag ? 1 : 0;
+      get_mutable(bucket).tags[slot] = IndexBucket::get_tag(position);
+      return get_mutable(bucket).set_record(slot, record);
+    }
+  }
+
+  void erase_entry(BucketSpan::Slot slot);
+  void move_entry(BucketSpan::Slot slot, const std::byte* record) {
+    get_mutable(slot.bucket).set_record(slot.index, record);
+  }
+
+ private:
+  static constexpr size_t kInitialLoadPercent = 54;
+  static constexpr size_t kMaxLoadPercent = 78;
+  static constexpr IndexBucket kEmptyBucket{};
+
+  static size_t compute_bucket_count(size_t entry_count);
+  [[nodiscard]] size_t get_slot_count() const { return size_t{bucket_count_} * IndexBucket::kSlotCount; }
+  IndexBucket& get_mutable(const IndexBucket* bucket) { return buckets_[bucket - buckets_]; }
+
+  MemorySource& memory_;
+  IndexBucket* buckets_ = nullptr;
+  uint32_t bucket_count_ = 0;
+  size_t used_slot_count_ = 0;  // Entries and tombstones.
+};
+
+}  // namespace chainps

@@ -1,0 +1,138 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "rows/store_partition.h"
+
+namespace chainps {
+
+/// A map from id to a fixed-size record, for one table in one range. It divides the ring into partitions, each with
+/// its own records and index. So it grows and shrinks without a pause, a split moves partitions instead of records,
+/// and only memory limits the number of records.
+///
+/// Invariant: the layout is no replicated state. Partitions and addresses differ between replicas, so everything that
+/// leaves the store is ordered by ring position, which is a bijection of the id.
+class RowStore {
+ public:
+  RowStore(TableId table, size_t record_bytes, MemorySource& memory);
+
+  [[nodiscard]] TableId get_table() const { return table_; }
+  [[nodiscard]] MemorySource& get_memory() const { return memory_; }
+  [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
+  [[nodiscard]] size_t get_record_bytes() const { return record_bytes_; }
+  [[nodiscard]] size_t get_allocated_bytes() const { return allocated_bytes_; }
+  [[nodiscard]] RingPosition get_position(uint64_t id) const { return get_position_(id); }
+  /// Returns the expected memory of a store with `row_count` records.
+  [[nodiscard]] size_t estimate_allocated_bytes(uint64_t row_count) const;
+  /// Returns the memory that `new_row_count` more records are unlikely to exceed. It depends on their positions.
+  [[nodiscard]] size_t estimate_growth_bytes(uint64_t new_row_count) const;
+
+  /// Returns the index of the partition that covers `position`.
+  [[nodiscard]] BucketSpan get_buckets(RingPosition position) const {
+    const uint64_t entry = directory_[get_slot(position)];
+    if (entry == kSharedSlot) [[unlikely]] {
+      return partitions_[find_partition(position)].rows->get_buckets();
+    }
+    return {std::bit_cast<const IndexBucket*>(entry & kAddressMask), static_cast<uint32_t>(entry >> kAddressBits)};
+  }
+  [[nodiscard]] std::byte* find_record(uint64_t id) const {
+    return get_buckets(get_position(id)).find_record(get_position(id), id);
+  }
+
+  /// `id` must be absent. Only the id of the returned record is initialized. No other record moves.
+  std::byte* insert_record(uint64_t id);
+
+  // These move records, and so invalidate all pointers to them.
+
+  /// Divides the partitions that insertions have filled. Call it after every few of them.
+  void divide_full_partitions() {
+    if (!full_positions_.empty()) divide_listed_partitions();
+  }
+  /// `id` must be present.
+  void erase_record(uint64_t id);
+  /// Erases the records for which `predicate(record, position)` holds, in the partition that covers `position`.
+  /// Returns the first position of the next partition.
+  template <class Predicate>
+  std::optional<RingPosition> erase_records_if(RingPosition position, const Predicate& predicate) {
+    const size_t index = find_partition(position);
+    change_partition(index, [&](StorePartition& rows) { rows.erase_records_if(predicate); });
+    return get_next_position(index);
+  }
+  /// Moves the records in `arc` from `whole` to this store, which must be empty. It copies records of at most two
+  /// partitions.
+  void take_records(RowStore& whole, const Arc& arc);
+
+  struct PartitionView {
+    const StorePartition& rows;
+    uint64_t version;  // Differs from that of any other partition or layout of records that this store has had.
+    std::optional<RingPosition> next_position;
+  };
+  [[nodiscard]] PartitionView view_partition(RingPosition position) const;
+
+ private:
+  /// In the directory: the slot overlaps several partitions.
+  static constexpr uint64_t kSharedSlot = 0;
+
+  struct Partition {
+    std::unique_ptr<StorePartition> rows;
+    uint64_t version = 0;
+  };
+
+  [[nodiscard]] size_t get_slot(RingPosition position) const {
+    return std::clamp(position >> slot_shift_, first_slot_, last_slot_) - first_slot_;
+  }
+  [[nodiscard]] size_t find_partition(RingPosition position) const;
+  [[nodiscard]] std::optional<RingPosition> get_next_position(size_t index) const {
+    return index + 1 < boundaries_.size() ? std::optional(boundaries_[index + 1]) : std::nullopt;
+  }
+  [[nodiscard]] size_t get_row_limit(size_t index) const;
+
+  /// Calls `change` with the partition, and then updates the totals and the directory.
+  template <class Change>
+  void change_partition(size_t index, const Change& change) {
+    StorePartition& rows = *partitions_[index].rows;
+    const BucketSpan previous = rows.get_buckets();
+    row_count_ -= rows.get_row_count();
+    allocated_bytes_ -= rows.get_allocated_bytes();
+    change(rows);
+    row_count_ += rows.get_row_count();
+    allocated_bytes_ += rows.get_allocated_bytes();
+    partitions_[index].version = ++last_version_;
+    if (rows.get_buckets().buckets != previous.buckets || rows.get_buckets().count != previous.count) {
+      update_slots(index);
+    }
+  }
+
+  [[nodiscard]] Partition create_partition() const;
+  void divide_listed_partitions();
+  /// Makes `boundary` the first position of a partition, and returns the index of that.
+  size_t divide_partition(RingPosition boundary);
+  /// Restores all invariants after partitions were added or removed in bulk.
+  void rebuild_store();
+  void rebuild_directory();
+  void update_slots(size_t index);
+
+  // The directory caches, for equal slots of the ring, the BucketSpan of the partition that covers the whole slot.
+  // The first and last slot extend to the ends of the ring.
+  std::vector<uint64_t> directory_;
+  uint64_t first_slot_ = 0;
+  uint64_t last_slot_ = 0;
+  uint32_t slot_shift_ = 0;
+  TableId table_;
+  PositionFunction get_position_;
+
+  size_t record_bytes_;
+  MemorySource& memory_;
+  std::vector<RingPosition> boundaries_;  // The first position of each partition, from 0.
+  std::vector<Partition> partitions_;
+  std::vector<RingPosition> full_positions_;
+  size_t directory_partition_count_ = 0;  // At the last rebuild of the directory.
+  uint64_t row_count_ = 0;
+  size_t allocated_bytes_ = 0;
+  uint64_t last_version_ = 0;
+};
+
+}  // namespace chainps
