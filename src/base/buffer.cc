@@ -1,5 +1,7 @@
 #include "base/buffer.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -8,6 +10,7 @@
 #include <new>
 #include <thread>
 
+#include "base/burst_arena.h"
 #include "base/huge_page_arena.h"
 #include "base/scoped_signal_block.h"
 #include "base/thread_instance.h"
@@ -20,6 +23,10 @@ constexpr size_t kMaxPooledBlockBytes = 32 * kMiB;
 /// A process with less in flight, such as a worker with small calls, would use only a fraction of a huge page.
 constexpr size_t kMinArenaDemandBytes = 2 * kHugePageBytes;
 constexpr size_t kDefaultArenaBytes = 32 * kMiB;
+/// With less in flight, the arena is still being faulted in, or small.
+constexpr size_t kMinBurstBytes = 16 * kMiB;
+/// The memory of a burst is released after one to two of these. A trainer's next step usually comes sooner.
+constexpr std::chrono::seconds kBurstReleaseInterval{5};
 
 std::atomic<size_t> referenced_bytes = 0;
 
@@ -59,17 +66,39 @@ class Buffer::BlockPool {
     if (HugePageArena* arena = arena_; arena != nullptr && capacity == kBlockBytes) {
       if (std::byte* slot = arena->try_acquire_slot()) return new (slot) Block{.capacity = capacity};
     }
+    if (capacity == kBlockBytes && referenced_bytes >= kMinBurstBytes) {
+      if (const auto slot = burst_arena_.try_acquire_slot()) {
+        schedule_burst_release();
+        return new (slot->memory) Block{.capacity = capacity, .burst_slot_index = slot->index};
+      }
+    }
     if (Block* block = is_pooled_capacity(capacity) ? try_pop(capacity) : nullptr) return block;
     return new (operator new(sizeof(Block) + capacity, kAlignment)) Block{.capacity = capacity};
   }
 
   static void release_block(Block* block) {
+    if (block->burst_slot_index) return burst_arena_.release_slot(*block->burst_slot_index);
     if (HugePageArena* arena = arena_; arena != nullptr && arena->try_release_slot(block)) return;
     if (!is_pooled_capacity(block->capacity) || !try_push(block)) operator delete(block, kAlignment);
   }
 
  private:
   static constexpr std::align_val_t kAlignment{alignof(Block)};
+
+  /// Returning gigabytes to the system would stall an event loop, so a thread does it.
+  static void schedule_burst_release() {
+    if (const pid_t pid = getpid(); burst_release_pid_.exchange(pid) == pid) return;
+    const ScopedSignalBlock signal_block;
+    try {
+      std::thread([] {
+        while (true) {
+          std::this_thread::sleep_for(kBurstReleaseInterval);
+          burst_arena_.release_idle_groups();
+        }
+      }).detach();
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): later bursts still reuse the memory.
+    }
+  }
 
   static Block* try_pop(size_t capacity) {
     const std::unique_lock lock(mutex_, std::try_to_lock);
@@ -97,6 +126,8 @@ class Buffer::BlockPool {
 
   static inline std::atomic<HugePageArena*> arena_ = nullptr;
   static inline std::atomic_flag is_arena_requested_;
+  static inline constinit BurstArena burst_arena_{sizeof(Block) + kBlockBytes};
+  static inline std::atomic<pid_t> burst_release_pid_ = 0;  // The process that has the thread.
   static inline std::mutex mutex_;
   static inline std::array<Block*, kMaxPoolBytes / kBlockBytes> blocks_;
   static inline size_t block_count_ = 0;

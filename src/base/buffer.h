@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cstddef>
+#include <optional>
 #include <span>
 #include <utility>
 
@@ -54,6 +55,7 @@ class Buffer {
   struct alignas(64) Block {
     std::atomic<size_t> reference_count = 0;
     size_t capacity = 0;
+    std::optional<uint32_t> burst_slot_index;
   };
   class BlockPool;
 
