@@ -5,6 +5,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 MAX_DIM: int
+MAX_THREAD_COUNT: int
 MAX_MIN_PUSH_COUNT: int
 VERSION: str
 
@@ -119,6 +120,7 @@ class Client:
         timeout: float | None,
         max_pending_bytes: int,
         bfloat16: bool,
+        thread_count: int,
         max_pending_steps: int,
         /,
     ) -> Client: ...

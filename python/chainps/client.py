@@ -56,6 +56,7 @@ def connect(
     timeout: float | None = None,
     max_pending_bytes: int = 256 << 20,
     bfloat16: bool = False,
+    threads: int | None = None,
     max_pending_steps: int = 0,
 ) -> "Client":
     """Opens a session with the cluster that `cluster_file` describes.
@@ -67,6 +68,7 @@ def connect(
         max_pending_bytes: While incomplete calls hold more memory than this, a new call waits.
         bfloat16: Rounds gradients and pulled rows to 8 significant bits in transit, which halves their bytes. Stored
             rows remain float32.
+        threads: The threads that share the work of a call of 4 MiB or more. None selects one per core, up to 8.
         max_pending_steps: If positive, `push` returns before its acknowledgement, and waits only while this many are
             pending. That hides round trips and failovers, and is off because prefetched rows are then stale. See
             docs/pending-steps.md and journal/pending-steps.md.
@@ -80,6 +82,7 @@ def connect(
         convert_timeout(_DEFAULT_TIMEOUT_S if timeout is None else timeout),
         convert_integer("max_pending_bytes", max_pending_bytes),
         check_type("bfloat16", bfloat16, bool, "a bool"),
+        0 if threads is None else convert_integer("threads", threads, minimum=1, maximum=_native.MAX_THREAD_COUNT),
         max_pending_steps,
     )
     client = Client(native, Path(cluster_file).absolute(), worker_id, timeout)

@@ -211,12 +211,13 @@ Array<float> sum_rows_by_index(const py::array_t<float, 0>& terms, const Array<i
 }
 
 Client connect_client(const std::string& cluster_file, const std::string& worker_id, std::chrono::nanoseconds timeout,
-                      size_t max_pending_bytes, bool bfloat16, uint32_t max_pending_steps) {
+                      size_t max_pending_bytes, bool bfloat16, size_t thread_count, uint32_t max_pending_steps) {
   return Client::connect(cluster_file, {.worker_id = worker_id,
                                         .timeout = timeout,
                                         .bfloat16 = bfloat16,
                                         .max_pending_steps = max_pending_steps,
                                         .max_pending_bytes = max_pending_bytes,
+                                        .thread_count = thread_count,
                                         .check_interrupt = check_signals});
 }
 
@@ -373,6 +374,7 @@ PYBIND11_MODULE(_native, module) {
   module.attr("VERSION") = CHAINPS_VERSION;
   module.attr("MAX_MIN_PUSH_COUNT") = chainps::kMaxMinPushCount;
   module.attr("MAX_DIM") = chainps::kMaxDim;
+  module.attr("MAX_THREAD_COUNT") = chainps::ClientOptions::kMaxThreadCount;
   module.def("get_default_memory_limit", &chainps::get_default_memory_limit);
   module.def("find_distinct_ids", &chainps::find_distinct_ids);
   module.def("sum_rows_by_index", &chainps::sum_rows_by_index);

@@ -49,9 +49,14 @@ size_t estimate_bytes(const PullPlan& plan) {
   return plan.partition.get_allocated_bytes() + plan.partition.get_ranges().size() * kRequestOverheadBytes;
 }
 
+template <class Part>
+ThreadPool* select_pool(const ClientCore& core, const std::vector<Part>& parts) {
+  return is_large_call(parts) ? core.get_options().io_thread->get_pool() : nullptr;
+}
+
 PullPlan prepare_pull(const ClientCore& core, const std::vector<TablePull>& pulls, SectionKind kind) {
   const std::vector<PullPart> parts = make_pull_parts(core.get_cluster_id(), pulls, kind);
-  return plan_pull(*core.get_range_index(), parts, {core.get_options().bfloat16});
+  return plan_pull(*core.get_range_index(), parts, {core.get_options().bfloat16, select_pool(core, parts)});
 }
 
 Call start_pull(ClientCore& core, const std::vector<TablePull>& pulls, SectionKind kind, const Deadline& deadline,
@@ -78,9 +83,10 @@ PreparedPush prepare_push(const ClientCore& core, const std::vector<TablePush>& 
     }
     call->guard = push.guard;
   }
-  std::vector<Buffer> fragments =
-      build_push(*core.get_range_index(), parts,
-                 {.rounds_gradients = core.get_options().bfloat16, .fingerprint = &*call->fingerprint});
+  std::vector<Buffer> fragments = build_push(*core.get_range_index(), parts,
+                                             {.rounds_gradients = core.get_options().bfloat16,
+                                              .pool = select_pool(core, parts),
+                                              .fingerprint = &*call->fingerprint});
   for (const Buffer& fragment : fragments) call->byte_count += fragment.size() + kRequestOverheadBytes;
   return {call, std::move(fragments)};
 }

@@ -13,6 +13,16 @@ namespace {
 constexpr Duration kClientHeartbeatInterval = kOwnerSilenceTimeout / 5;
 constexpr Backoff kPreemptionBackoff{1ms, 20ms};
 constexpr Duration kLostRangeRetryDelay = 1s;
+/// The fragments of a push in flight, over all ranges and at least for each. More would only wait in the heads' memory,
+/// and delay the commits and heartbeats behind them. No range waits for another: see DiskAdmission.
+constexpr size_t kClusterFragmentWindow = 128;
+constexpr size_t kMinRangeFragmentWindow = 2;
+constexpr size_t kMinBulkPushBytes = 2 * kMiB;
+constexpr uint64_t kPlaceholderTag = UINT32_MAX;
+
+bool have_equal_arcs(const Buffer& first, const Buffer& second) {
+  return get_header<RequestHeader>(first).arc == get_header<RequestHeader>(second).arc;
+}
 
 /// Invariant: the fragments of a push that reach one range have distinct indexes, or it would take one for a duplicate.
 /// Fragments that were built for the parts of a split, which a rollback of etcd has undone, are therefore renumbered.
@@ -88,9 +98,10 @@ void PushPipeline::handle_stage_reply(Push& push, const Reply& reply) {
     // Another transmission of the refused fragment may be staged, so only recovery can declare the push failed.
     if (atomicity_ == Atomicity::kPush) return start_recovery();
     // Some range must record the sequence before it is committed, or a successor of this process would reuse it.
-    send_fragment(push, build_push(*router_.get_routes().get_range_index(), {}).front());
+    send_fragment(push, build_push(*router_.get_routes().get_range_index(), {}).front(), kPlaceholderTag);
   }
   if (reply.status.is_ok() && push.observer) push.observer(reply);
+  send_next_fragment(push, reply.tag);
   if (!push.has_pending_requests()) advance_window();
 }
 
@@ -165,11 +176,30 @@ void PushPipeline::send_push(Push& push) {
   // Only a head that receives a fragment directly can merge it.
   std::optional<Router::Batch> batch;
   if (atomicity_ == Atomicity::kPush) batch.emplace(router_);
-  for (const Buffer& fragment : push.fragments) send_fragment(push, fragment);
+  const size_t window =
+      std::max(kMinRangeFragmentWindow, kClusterFragmentWindow / router_.get_routes().get_map().ranges.size());
+  size_t byte_count = 0;
+  push.is_fragment_sent.assign(push.fragments.size(), false);
+  push.fragment_window = window;
+  for (size_t index = 0; index < push.fragments.size(); ++index) {
+    byte_count += push.fragments[index].size();
+    if (index >= window && have_equal_arcs(push.fragments[index - window], push.fragments[index])) continue;
+    push.is_fragment_sent[index] = true;
+    send_fragment(push, push.fragments[index], index);
+  }
+  if (byte_count >= kMinBulkPushBytes && !push.bulk_transfer) push.bulk_transfer.emplace(router_);
   heartbeat_timer_.fire_within(kClientHeartbeatInterval);
 }
 
-void PushPipeline::send_fragment(Push& push, const Buffer& fragment) {
+// A fragment's tag is its index. After a split it has several replies, and only the first counts here.
+void PushPipeline::send_next_fragment(Push& push, size_t index) {
+  const size_t next_index = index + push.fragment_window;
+  if (next_index >= push.fragments.size() || push.is_fragment_sent[next_index]) return;
+  push.is_fragment_sent[next_index] = true;
+  send_fragment(push, push.fragments[next_index], next_index);
+}
+
+void PushPipeline::send_fragment(Push& push, const Buffer& fragment, uint64_t tag) {
   auto& header = get_header<RequestHeader>(fragment);
   header.flags = (header.flags & kBfloat16Reply) | (atomicity_ == Atomicity::kRange ? kApplyOnArrival : 0);
   header.ballot = recovery_.get_ballot();
@@ -180,13 +210,14 @@ void PushPipeline::send_fragment(Push& push, const Buffer& fragment) {
     if (!push.start_time) push.start_time = last_start_time_ = std::max(last_start_time_, router_.get_push_time());
     header.set_push_start_time(*push.start_time);
   }
-  push.send_request(fragment);
+  push.send_request(fragment, tag);
 }
 
 void PushPipeline::commit_push(const Push& push) {
   // A commit applies every staged fragment up to it, so a push commits only after its predecessor, and only once all
   // its own fragments are staged.
   CHAINPS_CHECK(push.sequence == router_.get_commit().sequence + 1 && !push.has_pending_requests());
+  CHAINPS_CHECK(std::ranges::all_of(push.is_fragment_sent, std::identity()));
   router_.set_commit({push.sequence, push.step});
   if (atomicity_ == Atomicity::kRange) return;
   for (const Buffer& fragment : push.fragments) commit_sender_.require_commit(get_header<RequestHeader>(fragment));

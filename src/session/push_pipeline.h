@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "session/bulk_transfer.h"
 #include "session/commit_sender.h"
 #include "session/push_guard.h"
 #include "session/recovery.h"
@@ -41,7 +42,10 @@ class PushPipeline {
     [[nodiscard]] bool is_failed_step() const { return fragments.empty() && !outcome.is_ok() && !keeps_last_step; }
 
     PushPipeline& pipeline;
-    std::vector<Buffer> fragments;  // Empty if the entry only waits for its turn to report `outcome`.
+    std::vector<Buffer> fragments;       // Empty if the entry only waits for its turn to report `outcome`.
+    std::vector<bool> is_fragment_sent;  // Under the current ballot.
+    size_t fragment_window = 0;          // The fragments that each range has in flight.
+    std::optional<BulkTransfer> bulk_transfer;
     uint64_t step;
     bool keeps_last_step = step == 0;
     Completion completion;
@@ -62,7 +66,9 @@ class PushPipeline {
   bool apply_guard(Push& push);
   void handle_guard_verification(const Status& status);
   void send_push(Push& push);
-  void send_fragment(Push& push, const Buffer& fragment);
+  /// Sends the fragment that takes the turn of the one at `index`.
+  void send_next_fragment(Push& push, size_t index);
+  void send_fragment(Push& push, const Buffer& fragment, uint64_t tag);
   void commit_push(const Push& push);
   void complete_first_push();
   void start_recovery();

@@ -11,7 +11,7 @@ namespace {
 
 constexpr uint32_t kEmptySlot = UINT32_MAX;
 /// The work of a server on narrow rows depends on their number.
-constexpr size_t kMaxRequestRowCount = 8192;
+constexpr size_t kMaxRequestRowCount = 4096;
 /// Fewer ids take less time than the wake-up of a thread.
 constexpr size_t kMinIdsPerTask = 8192;
 constexpr size_t kMaxPartitionTaskCount = 32;
