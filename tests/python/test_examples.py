@@ -45,6 +45,13 @@ def test_eight_workers_with_crashes_match_plain_pytorch():
     assert auc == pytest.approx(plain_auc, abs=0.005)
 
 
+def test_dlrm_learns_with_pending_steps():
+    pytest.importorskip("torch", minversion="2.3")
+    options = "--steps 60 --batch-size 512 --dim 4 --width 32 --id-count 1000 --max-pending-steps 2"
+    output = run_command(sys.executable, ROOT / "examples/dlrm/train_dlrm.py", *options.split())
+    assert float(re.search(r"30720 samples .* AUC ([\d.]+)", output)[1]) > 0.6
+
+
 def test_csv_reader_accepts_spreadsheet_files_and_names_bad_lines(monkeypatch):
     monkeypatch.syspath_prepend(TRAIN_SCRIPT.parent)
     from click_data import read_dataset
@@ -58,7 +65,9 @@ def test_csv_reader_accepts_spreadsheet_files_and_names_bad_lines(monkeypatch):
         read_dataset(path, "rating", 4, ",")
 
 
-@pytest.mark.parametrize("page", ["README.md", "docs/python.md", "docs/pytorch.md", "docs/resuming.md"])
+@pytest.mark.parametrize(
+    "page", ["README.md", "docs/python.md", "docs/pytorch.md", "docs/resuming.md", "docs/pending-steps.md"]
+)
 def test_code_samples_run(page):
     source = "".join(re.findall(r"```python\n(.*?)```", (ROOT / page).read_text(), re.DOTALL))
     assert "import chainps" in source
