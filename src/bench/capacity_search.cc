@@ -4,13 +4,13 @@
 #include <cmath>
 
 #include "base/error.h"
+#include "bench/fault_impact.h"
 #include "bench/progress.h"
 #include "bench/report.h"
 
 namespace chainps::bench {
 namespace {
 
-constexpr double kMaxLatencyMs = 50;
 constexpr double kMinCompletedFraction = 0.99;
 constexpr double kProbeSeconds = 2;
 constexpr double kPrecision = 1.02;
@@ -38,7 +38,8 @@ ProbeResult evaluate_load(const History& history) {
   const double push_ms = report["push_ms"]["p99"];
   const double pull_ms = report["pull_ms"]["p99"];
   const double completed_fraction = report["steps_completed"].get<double>() / report["steps_due"].get<double>();
-  const bool is_sustained = std::max(push_ms, pull_ms) <= kMaxLatencyMs && completed_fraction >= kMinCompletedFraction;
+  const bool is_sustained =
+      std::max(push_ms, pull_ms) <= kLatencyBoundMs && completed_fraction >= kMinCompletedFraction;
   print_progress(
       "step_interval_ms = {:<8} {:6.0f} pairs/s per server, {:5.1f}% of steps, p99 push {:6.1f} pull {:5.1f} ms: {}",
       report["step_interval_ms"].get<double>(), report["pairs_per_server_s"].get<double>(), 100 * completed_fraction,
@@ -75,7 +76,7 @@ double search_step_interval_ms(double initial_interval_ms, const std::function<P
     margin = std::min(1.0, margin * 1.5);
   }
   if (std::isinf(sustained_ms)) {
-    throw_error(StatusCode::kUnavailable, "p99 exceeds {} ms even at step_interval_ms = {:.0f}", kMaxLatencyMs,
+    throw_error(StatusCode::kUnavailable, "p99 exceeds {} ms even at step_interval_ms = {:.0f}", kLatencyBoundMs,
                 overloaded_ms);
   }
   return sustained_ms;

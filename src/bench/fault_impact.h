@@ -9,6 +9,8 @@ namespace chainps::bench {
 
 /// The time after a fault in which calls may be delayed.
 inline constexpr double kFailoverSeconds = 2;
+/// The p99 up to which a cluster keeps up with its load.
+inline constexpr double kLatencyBoundMs = 50;
 
 /// Whether `call` took longer than a reconfiguration may delay it.
 inline bool is_late(const CallSample& call) { return call.duration_ms > 1000 * kFailoverSeconds; }

@@ -37,13 +37,13 @@ Report summarize_milliseconds(std::vector<float> times_ms) {
           {"count", times_ms.size()}};
 }
 
-/// Summarizes the calls whose due time satisfies `is_selected`.
+/// Summarizes the calls that satisfy `is_selected`.
 template <class Predicate>
 Report summarize_latencies(const History& history, CallList calls, const Predicate& is_selected) {
   std::vector<float> latencies;
   for (const WorkerHistory& worker : history.workers) {
     for (const CallSample& call : worker.*calls) {
-      if (is_selected(call.get_due_s())) latencies.push_back(call.latency_ms);
+      if (is_selected(call)) latencies.push_back(call.latency_ms);
     }
   }
   return summarize_milliseconds(std::move(latencies));
@@ -137,15 +137,15 @@ void add_throughput(const Workload& workload, const History& history, StepCounts
 }
 
 void add_latencies(const History& history, const std::vector<FaultImpact>& impacts, Report& report) {
-  const auto is_any_time = [](double) { return true; };
-  const auto is_quiet = [&](double due_s) {
+  const auto is_any_time = [](const CallSample&) { return true; };
+  const auto is_quiet = [&](const CallSample& call) {
     return std::ranges::none_of(history.faults, [&](const FaultRecord& record) {
-      return Interval{record.fault.at_s, record.fault.at_s + kFailoverSeconds}.contains(due_s);
+      return Interval{record.fault.at_s, record.fault.at_s + kFailoverSeconds}.overlaps(call);
     });
   };
   const std::vector<Interval> first_stalls = list_first_stalls(history, impacts);
-  const auto is_copying = [&](double due_s) {
-    const auto contains_time = [&](Interval interval) { return interval.contains(due_s); };
+  const auto is_copying = [&](const CallSample& call) {
+    const auto contains_time = [&](Interval interval) { return interval.contains(call.get_due_s()); };
     return std::ranges::any_of(history.trace.copy_intervals, contains_time) &&
            std::ranges::none_of(first_stalls, contains_time);
   };
@@ -166,7 +166,27 @@ void add_usage(const ResourceUsage& usage, Report& report) {
   report["server_rss_bytes"] = usage.server_rss.empty() ? Report() : Report(usage.server_rss.back().bytes);
 }
 
-void add_faults(const History& history, const std::vector<FaultImpact>& impacts, Report& report) {
+/// Returns the time from `fault` until push p99 stays within kLatencyBoundMs in every period of the timeline, or
+/// nullopt if it has not recovered by the end of the run or by the next separate fault.
+std::optional<double> measure_catch_up_s(const History& history, const Fault& fault, const Report& push_timeline) {
+  constexpr double kPeriodSeconds = kTimelinePeriodMs / 1000.0;
+  const Report& periods = push_timeline["p99"];
+  size_t end_index = periods.size();
+  for (const FaultRecord& other : history.faults) {
+    if (other.fault.at_s <= fault.at_s + kFailoverSeconds) continue;
+    // A fault also delays the calls that were due just before it.
+    end_index = std::min(end_index, static_cast<size_t>(other.fault.at_s / kPeriodSeconds) - 1);
+  }
+  for (size_t index = end_index; index > 0 && static_cast<double>(index) * kPeriodSeconds > fault.at_s; --index) {
+    if (periods[index - 1] <= kLatencyBoundMs) continue;
+    if (index == end_index) return std::nullopt;
+    return static_cast<double>(index) * kPeriodSeconds - fault.at_s;
+  }
+  return 0;
+}
+
+void add_faults(const History& history, const std::vector<FaultImpact>& impacts, const Report& timeline,
+                Report& report) {
   size_t unexplained_count = history.trace.evictions.size();
   Report faults = Report::array();
   for (size_t index = 0; index < impacts.size(); ++index) {
@@ -179,6 +199,7 @@ void add_faults(const History& history, const std::vector<FaultImpact>& impacts,
                       {"at_s", round_figure(fault.at_s)},
                       {"duration_s", round_figure(fault.duration_s)},
                       {"stall_ms", round_figure(impact.stall_ms)},
+                      {"catch_up_s", divide_figure(measure_catch_up_s(history, fault, timeline["push_ms"]), 1)},
                       {"repair_s", divide_figure(impact.repair_s, 1)},
                       {"copied_bytes", impact.copied_bytes}});
   }
@@ -189,18 +210,18 @@ void add_faults(const History& history, const std::vector<FaultImpact>& impacts,
   report["faults"] = std::move(faults);
 }
 
-void add_timeline(const Workload& workload, const History& history, Report& report) {
-  Report& timeline = report["timeline"];
-  timeline = {{"start_unix_s", history.start_unix_s},
-              {"period_ms", kTimelinePeriodMs},
-              {"push_ms", make_timeline(history, &WorkerHistory::pushes, workload.duration_s)},
-              {"pull_ms", make_timeline(history, &WorkerHistory::pulls, workload.duration_s)},
-              {"server_rss_bytes", Report::array()},
-              {"evictions", Report::array()}};
+Report make_run_timeline(const Workload& workload, const History& history) {
+  Report timeline{{"start_unix_s", history.start_unix_s},
+                  {"period_ms", kTimelinePeriodMs},
+                  {"push_ms", make_timeline(history, &WorkerHistory::pushes, workload.duration_s)},
+                  {"pull_ms", make_timeline(history, &WorkerHistory::pulls, workload.duration_s)},
+                  {"server_rss_bytes", Report::array()},
+                  {"evictions", Report::array()}};
   for (const auto [time_s, bytes] : history.usage.server_rss)
     timeline["server_rss_bytes"].push_back({round_figure(time_s), bytes});
   for (const Eviction& eviction : history.trace.evictions)
     timeline["evictions"].push_back({round_figure(eviction.time_s), eviction.server_name});
+  return timeline;
 }
 
 }  // namespace
@@ -223,8 +244,9 @@ Report make_report(History history, const std::optional<CheckResult>& check) {
     report["checked_pushes"] = check->push_count;
     report["checked_rows"] = check->row_count;
   }
-  add_faults(history, impacts, report);
-  add_timeline(workload, history, report);
+  Report timeline = make_run_timeline(workload, history);
+  add_faults(history, impacts, timeline, report);
+  report["timeline"] = std::move(timeline);
   return report;
 }
 

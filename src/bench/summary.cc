@@ -21,6 +21,11 @@ std::string format_fault(const Report& fault) {
   std::string text = fmt::format("{} {} at {} s: longest call {} ms", fault["action"].get<std::string>(),
                                  fault["target"].get<std::string>(), format_figure(fault["at_s"], 1),
                                  format_figure(fault["stall_ms"], 0));
+  if (fault["catch_up_s"].is_null()) {
+    text += ", not caught up";
+  } else if (fault["catch_up_s"] != 0) {
+    text += fmt::format(", caught up in {} s", format_figure(fault["catch_up_s"], 1));
+  }
   if (fault["repair_s"].is_null()) return text + ", not repaired";
   if (fault["repair_s"] == 0) return text;
   return text + fmt::format(", repaired in {} s, {} MB copied", format_figure(fault["repair_s"], 2),

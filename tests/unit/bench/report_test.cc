@@ -50,6 +50,26 @@ TEST(Report, SeparatesTheStallTheCopyAndTheQuietTime) {
   EXPECT_EQ(make_report(history, CheckResult())["copy_push_ms"]["max"], 20);
 }
 
+TEST(Report, ACallInFlightAtAFaultIsNotQuiet) {
+  History history = make_history();
+  history.faults = {{{.at_s = 2.95}}};
+  history.workers[0].pushes[29].latency_ms = 300;
+  history.workers[1].pushes[29].latency_ms = 40;  // It ends before the fault.
+  EXPECT_EQ(make_report(history, CheckResult())["quiet_push_ms"]["max"], 40);
+}
+
+TEST(Report, CatchUpLastsUntilTheLastSlowPeriodBeforeTheNextSeparateFault) {
+  History history = make_history();
+  history.faults = {{{.at_s = 1}}, {{.at_s = 1.05}}, {{.at_s = 5}}, {{.at_s = 8}}};
+  for (const size_t index : {10, 11, 34, 79, 99}) history.workers[0].pushes[index].latency_ms = 51;
+  history.workers[0].pushes[60].latency_ms = 50;
+  const Report faults = make_report(history, CheckResult())["faults"];
+  EXPECT_EQ(faults[0]["catch_up_s"], 2.5);
+  EXPECT_EQ(faults[1]["catch_up_s"], 2.45);
+  EXPECT_EQ(faults[2]["catch_up_s"], 0);
+  EXPECT_TRUE(faults[3]["catch_up_s"].is_null());
+}
+
 TEST(Report, LeavesOutTheStepsOfAPausedOrDeadWorker) {
   History history = make_history();
   history.faults = {{.fault = {.at_s = 1, .action = FaultAction::kPause, .duration_s = 3}, .workers = {0}},
