@@ -20,6 +20,7 @@ from chainps.client import Client
 from chainps.errors import ArgumentTypeError, IdOutOfRangeError, InvalidArgumentError, UnsupportedOperationError
 from chainps.initializers import Initializer, Normal
 from chainps.optimizers import Optimizer
+from chainps.row_policy import RowPolicy
 from chainps.table import Ids, Rows, Table
 from chainps.torch.columns import column_predictor
 from chainps.torch.device import DeviceIds, deduplicate_ids, is_accelerator, use_on_current_stream
@@ -27,6 +28,7 @@ from chainps.torch.load_policy import check_whole_load, entry_checks, is_keeping
 from chainps.torch.loads import check_load
 from chainps.torch.matrix import TableMatrix
 from chainps.torch.module import InputIds, Selection, ServerModule, refuse_tracing, run_eagerly
+from chainps.torch.sessions import compute_initial_rows
 from chainps.torch.state_aliases import add_copied_entry
 from chainps.torch.table_record import ORIGIN_ROW, encode_integer, write_records
 from chainps.torch.tables import TableSettings
@@ -69,6 +71,7 @@ class _EmbeddingBase(ServerModule):
         name: str,
         optimizer: Optimizer | None = None,
         initializer: Initializer | None = None,
+        row_policy: RowPolicy | None = None,
         create: bool = True,
     ) -> None:
         super().__init__(client)
@@ -85,7 +88,7 @@ class _EmbeddingBase(ServerModule):
         self.norm_type, self.sparse = norm_type, sparse
         # With `_weight` no row of this module comes from the initializer, so any existing one is accepted.
         required_initializer = initializer if _weight is None else None
-        settings = TableSettings(client, optimizer, required_initializer, initializer or Normal(), create)
+        settings = TableSettings(client, optimizer, required_initializer, initializer or Normal(), create, row_policy)
         table, is_created = settings.open_table(name, embedding_dim)
         matrix = TableMatrix(table, num_embeddings)
         matrix.setup.can_adopt, matrix.setup.is_sparse = create, _weight is None
@@ -214,6 +217,10 @@ class _EmbeddingBase(ServerModule):
         assert ids is not None and selection.row_indices is not None
         padding_index = None if self.padding_idx is None else _find_index(ids, self.padding_idx)
         indices = use_on_current_stream(selection.row_indices.reshape(input_ids.shape), parameter.device)
+        if padding_index is not None and isinstance(self, Embedding):  # A bag omits the padding row.
+            _zero_removed_row(
+                parameter.table, ids[padding_index : padding_index + 1], rows[parameter.table][padding_index]
+            )
         return _Lookup(ids, rows[parameter.table], indices, padding_index)
 
     def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, keep_vars: bool) -> None:
@@ -331,6 +338,17 @@ class EmbeddingBag(_EmbeddingBase, torch.nn.EmbeddingBag):  # type: ignore[misc]
             include_last_offset=self.include_last_offset,
             padding_idx=lookup.padding_index,
         )
+
+
+def _zero_removed_row(table: Table, ids: NDArray[np.int64], row: Rows | torch.Tensor) -> None:
+    """No push reaches the padding row, so a RowPolicy removes its zeros, and it then reads as its initial value."""
+    (initial_row,) = compute_initial_rows(table, ids)
+    tolerance = 2**-7  # The row may have been rounded to bfloat16.
+    if isinstance(row, torch.Tensor):
+        expected = torch.from_numpy(initial_row).to(row.device, non_blocking=True)
+        row.masked_fill_(torch.isclose(row.float(), expected, tolerance).all(), 0)
+    elif (abs(row - initial_row) <= tolerance * abs(initial_row)).all():
+        row[:] = 0
 
 
 def _convert_padding_id(padding_idx: int, num_embeddings: int | None) -> int:

@@ -1,4 +1,6 @@
-"""Opens the tables of modules. An omitted setting is that of the existing table, and a given one must equal it."""
+"""Opens the tables of modules. An omitted setting is that of the existing table, and a given one must equal
+its present or an earlier value.
+"""
 
 import dataclasses
 from collections.abc import Callable
@@ -7,7 +9,8 @@ from chainps import _native
 from chainps.client import Client, _convert_rules
 from chainps.errors import ConflictError, NotFoundError
 from chainps.initializers import Initializer
-from chainps.optimizers import SGD, Optimizer
+from chainps.optimizers import SGD, Optimizer, shorten_float
+from chainps.row_policy import RowPolicy, convert_row_policy
 from chainps.table import Table
 
 
@@ -18,10 +21,12 @@ class TableSettings:
     initializer: Initializer | None
     default_initializer: Initializer
     create: bool
+    row_policy: RowPolicy | None = None
 
     def open_table(self, name: str, dim: int) -> tuple[Table, bool]:
         """Also returns whether the table is new."""
-        table, is_new = self._open(name, lambda *rules: self.client.create_table(name, dim, *rules))
+        policy = RowPolicy() if self.row_policy is None else self.row_policy
+        table, is_new = self._open(name, lambda *rules: self.client.create_table(name, dim, *rules, row_policy=policy))
         if table.shape is not None or table.dim != dim:
             raise ConflictError(f"embedding_dim={dim} requires a sparse table with that dim, but {table} exists")
         return table, is_new
@@ -52,5 +57,10 @@ class TableSettings:
             spec.optimizer = native_optimizer
         if self.initializer is not None:
             spec.initializer = native_initializer
+        if self.row_policy is not None:
+            spec.row_policy = convert_row_policy(self.row_policy)
         # This compares the definitions, and completes a creation that was interrupted.
-        return Table(self.client, self.client._native.create_table(spec, None)), False
+        table = Table(self.client, self.client._native.create_table(spec, None))
+        # The rate belongs to the groups of the program's Optimizer, which a job restores, so alter_table() leaves it.
+        table.lr = shorten_float(spec.optimizer.learning_rate)
+        return table, False
