@@ -162,6 +162,7 @@ void restore_and_continue(Simulation& simulation) {
   inject_arbitrary_faults(context);
   context.cancel_undo_tasks();
   simulation.finish();
+  check_churn_rows(simulation);
   restore.check_replaced_workers();
 }
 
@@ -184,6 +185,7 @@ uint64_t run_seed(uint64_t seed, bool is_traced) {
   }
   context.cancel_undo_tasks();
   simulation.finish();
+  check_churn_rows(simulation);
   if (!simulation.list_confirmed_checkpoints().empty()) restore_and_continue(simulation);
   return simulation.get_event_hash();
 }

@@ -10,6 +10,7 @@
 namespace chainps::simulation {
 
 class Cluster;
+class Simulation;
 struct Checkpointer;
 struct VirtualDisk;
 
@@ -27,6 +28,10 @@ void check_latency(const History& history);
 /// and all that were acknowledged before it started.
 void check_checkpoint(const History& history, const Checkpointer& checkpointer, const VirtualDisk& disk);
 
+/// Reads the table of workload/churn.h after Simulation::finish(). Each row is as its last applied write
+/// left it, or absent after a deletion, also in the confirmed checkpoints. Each push has met one definition, which is
+/// no older than the alterations that had returned before it began.
+void check_churn_rows(Simulation& simulation);
 /// A table that only one worker changes is as that worker's last call left it, whatever copies of requests ran later.
 void check_private_tables(const History& history, const std::vector<TableRecord>& listed_tables);
 /// A server thread that sends `heartbeat_frame` reports no anonymous worker as expired that is connected to it.

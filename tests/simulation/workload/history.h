@@ -8,7 +8,7 @@
 
 #include "base/time.h"
 #include "chainps/client_options.h"
-#include "wire/request.h"
+#include "wire/sections.h"
 
 // What the workers sent and received. The checkers see nothing else of a session.
 namespace chainps::simulation {
@@ -77,6 +77,23 @@ struct PrivateTable {
   std::optional<TableRecord> record;  // After `last_change`, if that has succeeded.
 };
 
+struct ChurnWrite {
+  const Call* push = nullptr;  // It also writes tracked rows, which tell whether it was applied.
+  SectionKind kind{};
+  float value = 0;  // The assigned value or the gradient.
+};
+
+/// A row of the table of workload/churn.h. Only one process writes it, so its writes have a known order.
+struct ChurnRow {
+  uint64_t id = 0;
+  std::vector<ChurnWrite> writes;
+};
+
+struct Alteration {
+  const Call* call = nullptr;
+  DefinitionVersion version = 0;  // That the call has returned.
+};
+
 struct History {
   std::deque<WorkerRecord> workers;
   std::deque<Call> calls;
@@ -93,6 +110,9 @@ struct History {
   /// By anonymous worker: the last event before a server that it was disconnected from first reported it as expired.
   std::map<WorkerId, EventNumber> expiry_events;
   std::map<std::string, PrivateTable> private_tables;  // By name.
+  std::optional<TableRecord> churn_table;              // The first version that a worker has received.
+  std::deque<ChurnRow> churn_rows;
+  std::deque<Alteration> alterations;
   /// Reads every row after all other calls have ended, so it is each row's last read. Null if a range is unavailable.
   const Call* final_pull = nullptr;
 };

@@ -1,6 +1,7 @@
 #include "workload/operations.h"
 
 #include "runtime/trace.h"
+#include "workload/churn.h"
 #include "workload/row_encoding.h"
 
 namespace chainps::simulation {
@@ -59,7 +60,7 @@ void create_or_drop_private_table(Workload& workload, Worker& worker) {
 void write_scratch_rows(Workload& workload, Worker& worker, SectionKind kind) {
   Random& random = workload.get_random();
   ScratchRows scratch_rows{workload.get_scratch_table(), kind};
-  if (scratch_rows.table != nullptr && get_section_dim(scratch_rows.table->spec, scratch_rows.kind) == 0) {
+  if (scratch_rows.table != nullptr && is_optimizer_state(kind) && get_state_dim(scratch_rows.table->spec) == 0) {
     scratch_rows.kind = SectionKind::kAssign;  // SGD has no state.
   }
   scratch_rows.ids.resize(random.draw_integer(1, 6));
@@ -77,6 +78,20 @@ void transform_scratch_rows(Workload& workload, Worker& worker) {
   write_scratch_rows(
       workload, worker,
       workload.get_random().draw_choice({SectionKind::kTransform, SectionKind::kReplace, SectionKind::kReplaceState}));
+}
+
+void delete_scratch_rows(Workload& workload, Worker& worker) {
+  write_scratch_rows(workload, worker, SectionKind::kDelete);
+}
+
+void alter_scratch_policy(Workload& workload, Worker& worker) {
+  Random& random = workload.get_random();
+  RowPolicy policy{.min_push_count = random.draw_choice({1U, 1U, 2U, 3U}),
+                   .on_memory_limit = random.draw_choice({MemoryLimitAction::kFail, MemoryLimitAction::kSkip})};
+  if (random.draw_boolean()) policy.ttl_s = random.draw_integer(1, 2);
+  if (random.draw_boolean()) policy.max_row_count = random.draw_integer(1, 20);
+  worker.request_tables(TableAction::kAlter, {.name = kScratchTableName}, [](const TableRecord& /*table*/) {},
+                        {.row_policy = policy});
 }
 
 }  // namespace
@@ -97,6 +112,11 @@ const std::vector<WorkerOperation>& list_operations() {
       {60, push_and_pull_rows},
       {12, create_or_drop_private_table},
       {15, transform_scratch_rows},
+      {60, push_churn_rows},
+      {40, delete_churn_rows},
+      {8, alter_churn_table},
+      {15, delete_scratch_rows},
+      {6, alter_scratch_policy},
   };
   return operations;
 }

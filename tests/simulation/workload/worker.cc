@@ -43,13 +43,15 @@ Worker::Worker(VirtualNetwork& network, History& history, const SessionOptions& 
       uses_bfloat16_(uses_bfloat16),
       session_(get_loop(), options, make_completion(start_call(CallKind::kOpen))) {}
 
-const Call& Worker::request_tables(TableAction action, const TableSpec& spec, const TableHandler& handle_table) {
+const Call& Worker::request_tables(TableAction action, const TableSpec& spec, const TableHandler& handle_table,
+                                   const TableAlteration& alteration) {
   Call& call = start_call(CallKind::kTableRequest);
   call.uses_scratch_table = spec != make_tracked_table_spec(spec.name) && !history_.private_tables.contains(spec.name);
-  session_.request_tables(action, spec, [=, this, &call](const Status& status, const std::vector<TableRecord>& tables) {
+  const auto complete = [=, this, &call](const Status& status, const std::vector<TableRecord>& tables) {
     if (status.is_ok()) std::ranges::for_each(tables, handle_table);
     complete_call(call, status);
-  });
+  };
+  session_.request_tables(action, spec, complete, alteration);
   return call;
 }
 
@@ -93,6 +95,7 @@ std::vector<Buffer> Worker::prepare_push(Call& call, const ScratchRows& scratch_
       // Mostly zeros, so that some rows have their expected values.
       for (float& value : scratch_values) value = value > 0.9F ? 1 : 0;
     }
+    if (scratch_rows.value) std::ranges::fill(scratch_values, *scratch_rows.value);
     parts.push_back({scratch_rows.table, scratch_rows.ids, scratch_values, scratch_rows.kind});
   }
   // One row per fragment exercises the path of large pushes.

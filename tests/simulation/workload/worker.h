@@ -15,6 +15,7 @@ struct ScratchRows {
   const TableRecord* table = nullptr;
   SectionKind kind = SectionKind::kGradients;
   std::vector<uint64_t> ids;
+  std::optional<float> value;  // Of every element. By default they are random.
 };
 
 /// A process with a production Session. Each method starts a call, and returns its record in the history.
@@ -32,7 +33,8 @@ class Worker : public VirtualProcess {
   [[nodiscard]] size_t get_pending_call_count() const { return pending_call_count_; }
 
   /// `handle_table` receives each table of a successful response.
-  const Call& request_tables(TableAction action, const TableSpec& spec, const TableHandler& handle_table);
+  const Call& request_tables(TableAction action, const TableSpec& spec, const TableHandler& handle_table,
+                             const TableAlteration& alteration = {});
   /// `rows` must be distinct, and each must have a free column.
   const Call& push(const TrackedRows& rows, const ScratchRows& scratch_rows = {});
   const Call& pull(const TrackedRows& rows);

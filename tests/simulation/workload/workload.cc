@@ -103,7 +103,7 @@ const Call& Workload::create_table(Worker& worker, const TableSpec& spec) {
 void Workload::record_table(const TableRecord& table) {
   const bool is_tracked = table.spec == make_tracked_table_spec(table.spec.name);
   for (const TableRecord& known_table : tables_) {
-    if (known_table == table) return;
+    if (known_table.id == table.id && known_table.get_spec(0) == table.get_spec(0)) return;
     if (known_table.id == table.id || (is_tracked && known_table.spec == table.spec)) {
       throw Violation("table catalog: '{}' has id {}, but '{}' had id {}", table.spec.name, to_underlying(table.id),
                       known_table.spec.name, to_underlying(known_table.id));
