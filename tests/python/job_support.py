@@ -41,6 +41,11 @@ def crash_if(condition):
         raise SimulatedCrashError
 
 
+def get_torch_options(rule):
+    """Returns the arguments of the class in torch.optim that has the update rule of a chainps.Optimizer."""
+    return {key: value for key, value in vars(rule).items() if key != "weight_decay_mode"}
+
+
 def create_counters(client, name):
     return client.create_table(name, 1, chainps.SGD(1))
 

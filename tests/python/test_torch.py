@@ -6,6 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 import torch
+from job_support import get_torch_options
 from torch import nn
 from torch.nn.utils import parameters_to_vector
 from torch.testing import assert_close
@@ -117,8 +118,13 @@ def test_model_matches_plain_pytorch(client, name, rule, local_class, clip_gradi
 
     exact = copy.deepcopy(local).double()
     for model in (local, exact):
-        train_model(model, [local_class(model.parameters(), **vars(rule))], clip_gradients, batches)
-    train_model(remote, [local_class(remote.parameters(), **vars(rule)), Optimizer(remote)], clip_gradients, batches)
+        train_model(model, [local_class(model.parameters(), **get_torch_options(rule))], clip_gradients, batches)
+    train_model(
+        remote,
+        [local_class(remote.parameters(), **get_torch_options(rule)), Optimizer(remote)],
+        clip_gradients,
+        batches,
+    )
 
     assert client.last_step == len(batches)
     actual = remote.state_dict().values()

@@ -101,7 +101,7 @@ def compare_wrapped_models(client, rank, name, has_tower):
     results = []
     for model in build_models(client, name, rule, nn.Linear(DIM, DIM), tower):
         wrapper, scaler = DistributedDataParallel(model, find_unused_parameters=True), torch.amp.GradScaler("cpu")
-        optimizers = [torch.optim.Adagrad(model.parameters(), **vars(rule))]
+        optimizers = [torch.optim.Adagrad(model.parameters(), lr=0.1, initial_accumulator_value=0.01)]
         optimizers += [Optimizer(wrapper)] if isinstance(model.items, Embedding) else []
         torch.manual_seed(rank)
         history = []

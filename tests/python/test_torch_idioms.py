@@ -7,6 +7,7 @@ import pickle
 
 import pytest
 import torch
+from job_support import get_torch_options
 from torch import nn
 from torch.nn import functional
 from torch.optim import swa_utils
@@ -69,8 +70,11 @@ def trainers(request, client, name):
     local = copy.deepcopy(nn.Sequential(local_embedding, hidden, output))
     remote = nn.Sequential(embedding, Dense(hidden, **options), output)
     return [
-        Trainer(remote, lambda: [local_class(remote.parameters(), **vars(rule)), Optimizer(remote.named_parameters())]),
-        Trainer(local, lambda: [local_class(local.parameters(), **vars(rule))]),
+        Trainer(
+            remote,
+            lambda: [local_class(remote.parameters(), **get_torch_options(rule)), Optimizer(remote.named_parameters())],
+        ),
+        Trainer(local, lambda: [local_class(local.parameters(), **get_torch_options(rule))]),
     ]
 
 

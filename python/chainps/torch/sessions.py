@@ -18,7 +18,7 @@ def get_exact_table(table: Table) -> Table:
 
 def split_requests(row_count: int, dim: int) -> Iterator[slice]:
     """Divides `row_count` rows into slices that each fit a request."""
-    step = REQUEST_ELEMENT_COUNT // dim
+    step = REQUEST_ELEMENT_COUNT // max(dim, 1)  # A deletion has no values.
     return (slice(start, start + step) for start in range(0, row_count, step))
 
 
