@@ -106,6 +106,7 @@ void MemoryAdmission::decide_deferred_fragments() {
     } else if (const MemberUsage fullest = find_fullest_member(); growth_bytes <= fullest.usage.get_free_bytes()) {
       replies_.refuse_request(fragment, {ReplyCode::kRetry});
     } else if (!has_skippable_rows(log_.get_state().tables, fragment)) {
+      server_.memory_refusals = {server_.memory_refusals.count + 1, fullest.server, now};
       refuse_for_memory(fragment, fullest);
     } else {
       clock_.suspend_row_creation();

@@ -24,6 +24,20 @@ struct StreamStarts {
   size_t byte_count = 0;
 };
 
+/// The pushes that a thread's heads have failed for lack of memory.
+struct MemoryRefusals {
+  /// A refusal counts as current for this long, which spans the pauses of a worker that retries.
+  static constexpr Duration kReportDuration = 10s;
+
+  uint64_t count = 0;
+  ServerId last_full_server{};
+  TimePoint last_time;
+
+  [[nodiscard]] ServerId find_full_server(TimePoint now) const {
+    return count > 0 && now < last_time + kReportDuration ? last_full_server : ServerId{};
+  }
+};
+
 /// The parts of a server thread that its replicas share.
 struct ServerContext {
   ServerId id;
@@ -47,6 +61,7 @@ struct ServerContext {
   mutable size_t replay_log_bytes = 0;
   mutable RepairTraffic repair_traffic{};
   mutable DownstreamMemory downstream_memory{};
+  mutable MemoryRefusals memory_refusals{};
   mutable StreamStarts stream_starts{};
   /// The drops that rebuilt ranges have recorded, until they are sent to a manager.
   mutable Registry rebuilt_drops{};

@@ -78,7 +78,7 @@ Json describe_local_nodes(std::vector<LocalNode> nodes, NodeRole role) {
 
 std::string format_status_json(const StatusReport& report) {
   const StatusResponse& response = report.response;
-  Json document = {{"healthy", response.is_healthy},
+  Json document = {{"healthy", response.is_fully_operational()},
                    {"settled", is_settled(response.map) && list_unreleased_servers(response).empty()},
                    {"cluster_id", format_id(response.map.cluster_id)},
                    {"map_version", response.map.version},
@@ -87,6 +87,7 @@ std::string format_status_json(const StatusReport& report) {
                    {"servers", make_array(response.servers, std::bind_front(describe_server, std::cref(response)))},
                    {"ring", make_array(response.map.ring, format_id<ServerId>)},
                    {"ranges", make_array(response.map.ranges, std::bind_front(describe_range, std::cref(response)))}};
+  document["full_servers"] = make_array(response.full_servers, format_id<ServerId>);
   document["recent_failures"] = make_array(response.failures.recent_failures, describe_failure);
   if (const auto& checkpoint = response.checkpoint) {
     document["checkpoint"] = {{"directory", checkpoint->directory}, {"age_s", checkpoint->age / 1s}};

@@ -25,7 +25,7 @@ std::string format_summary(const StatusResponse& response) {
   if (map.ranges.empty() && !response.store_status.is_ok()) return "NOT HEALTHY: no manager knows the cluster map\n";
   if (map.ranges.empty()) return fmt::format("Starting: waiting for {} servers\n", response.expected_server_count);
   return fmt::format("{}: {} ranges, {} replicas each, map version {}\n",
-                     response.is_healthy ? "Healthy" : "NOT HEALTHY", map.ranges.size(), map.replica_count,
+                     response.is_fully_operational() ? "Healthy" : "NOT HEALTHY", map.ranges.size(), map.replica_count,
                      map.version);
 }
 
@@ -78,6 +78,12 @@ std::string format_warnings(const StatusReport& report) {
   std::string text;
   if (const std::string& refusal = report.response.worker_refusal; !refusal.empty())
     text += fmt::format("Warning: no worker can connect: {}\n", refusal);
+  if (const std::vector<ServerId>& servers = report.response.full_servers; !servers.empty()) {
+    text += fmt::format(
+        "Warning: pushes with new ids fail at the memory limit of {}. Add servers, drop a table, or expire rows with "
+        "'chainps alter-table'.\n",
+        replace_control_characters(report.response.map.format_names(servers)));
+  }
   if (const Status& store = report.response.store_status; !store.is_ok()) {
     text += fmt::format("Warning: failures cannot be repaired while etcd is unavailable: {}\n",
                         complete_command(store.message, report));

@@ -13,7 +13,9 @@ std::string format_manager_metrics(const StatusResponse& status) {
   const ClusterMap& map = status.map;
   MetricWriter writer;
   writer.add_process_metrics();
-  writer.add_metric("chainps_healthy", "1 if every range serves with all its members.", status.is_healthy ? 1 : 0);
+  writer.add_metric("chainps_healthy",
+                    "1 if every range serves with all its members, and no push is refused for memory.",
+                    status.is_fully_operational() ? 1 : 0);
   writer.add_metric("chainps_etcd_available", "1 if this manager can use etcd.", status.store_status.is_ok() ? 1 : 0);
   writer.add_metric("chainps_etcd_silent_members", "etcd members that do not answer this manager.",
                     status.silent_etcd_endpoints.size());

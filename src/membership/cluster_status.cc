@@ -184,6 +184,12 @@ StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& server
   AdmissionCheck admission(map, servers, settings.failure_timeout, now);
   for (ServerStatus& server : response.servers) {
     const ServerView& view = servers.at(server.info.id);
+    for (const ThreadView& thread : view.threads) {
+      const ServerId full_server = thread.heartbeat.full_server;
+      if (server.is_reachable && map.find_server(full_server) != nullptr &&
+          !contains_value(response.full_servers, full_server))
+        response.full_servers.push_back(full_server);
+    }
     server.fault = progress.describe_fault(view);
     if (server.fault.empty())
       server.fault = describe_connection_fault(map, servers, admission, view, settings.failure_timeout, now);

@@ -385,7 +385,9 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
           .stored_registry = context_.is_durable() || has_synced_range_
                                  ? std::optional(configuration_file_.get_stored_registry())
                                  : std::nullopt,
-          .is_stored_map_stale = !has_synced_range_ && context_.is_stored_map_synced()};
+          .is_stored_map_stale = !has_synced_range_ && context_.is_stored_map_synced(),
+          .full_server = context_.memory_refusals.find_full_server(context_.transport.get_time()),
+          .memory_refusal_count = context_.memory_refusals.count};
 }
 
 }  // namespace chainps

@@ -1,5 +1,6 @@
 #include "server/server_metrics.h"
 
+#include <functional>
 #include <map>
 
 #include "metrics/metric_writer.h"
@@ -18,11 +19,12 @@ Value sum_threads(const std::vector<ServerThreadSample>& threads, Value ServerTh
   return total;
 }
 
+template <class Field>
 void add_table_metric(MetricWriter& writer, const std::vector<ServerThreadSample>& threads, std::string_view name,
-                      std::string_view help, uint64_t TableSample::* field) {
+                      std::string_view help, const Field& field) {
   std::map<std::string, uint64_t> totals;
   for (const ServerThreadSample& thread : threads) {
-    for (const auto& [id, table] : thread.tables) totals[make_label_value(table.name)] += table.*field;
+    for (const auto& [id, table] : thread.tables) totals[make_label_value(table.name)] += std::invoke(field, table);
   }
   writer.start_metric(name, help);
   for (const auto& [table_name, total] : totals) writer.add_sample({{"table", table_name}}, total);
@@ -39,6 +41,24 @@ void add_content_metrics(MetricWriter& writer, const std::vector<ServerThreadSam
   add_table_metric(writer, threads, "chainps_table_rows", "Rows in this server's replicas.", &TableSample::row_count);
   add_table_metric(writer, threads, "chainps_table_allocated_bytes", "Memory of rows and indexes on this server.",
                    &TableSample::allocated_bytes);
+}
+
+void add_discard_metrics(MetricWriter& writer, const std::vector<ServerThreadSample>& threads) {
+  constexpr std::array<std::pair<std::string_view, std::string_view>, DiscardCounts{}.size()> kMetrics{{
+      {"chainps_table_deleted_rows_total", "Rows that delete_rows has removed from this server's replicas."},
+      {"chainps_table_expired_rows_total", "Rows that ttl_s has removed from this server's replicas."},
+      {"chainps_table_evicted_rows_total", "Rows that max_row_count has removed from this server's replicas."},
+      {"chainps_table_unadmitted_gradients_total", "Gradients that min_push_count has discarded on this server."},
+      {"chainps_table_skipped_gradients_total", "Gradients that on_memory_limit has discarded on this server."},
+  }};
+  for (size_t index = 0; index < kMetrics.size(); ++index) {
+    add_table_metric(writer, threads, kMetrics[index].first, kMetrics[index].second,
+                     [index](const TableSample& table) { return table.discard_counts[index]; });
+  }
+  uint64_t refusal_count = 0;
+  for (const ServerThreadSample& thread : threads) refusal_count += thread.heartbeat.memory_refusal_count;
+  writer.add_metric("chainps_server_memory_refusals_total", "Fragments of pushes that have failed at a memory limit.",
+                    refusal_count);
 }
 
 void add_latency_metrics(MetricWriter& writer, const std::vector<ServerThreadSample>& threads) {
@@ -95,8 +115,20 @@ void extend_thread_sample(const ServerNode& node, ServerThreadSample& sample) {
       TableSample& table = sample.tables[id];
       if (table.name.empty()) table.name = rows->get_spec().name;
       table.row_count += rows->get_row_count();
+      boost::pfr::for_each_field(rows->get_discard_counts(),
+                                 [&](uint64_t count, size_t index) { table.discard_counts.at(index) += count; });
       table.allocated_bytes += round_up(sizeof(RowTable), kCacheLineBytes) + rows->get_allocated_bytes();
     }
+  }
+}
+
+void DiscardCounters::convert_sample(ServerThreadSample& sample) {
+  std::erase_if(tables_, [&](const auto& entry) { return !sample.tables.contains(entry.first); });
+  for (auto& [id, table] : sample.tables) {
+    auto& [last_counts, totals] = tables_[id];
+    for (size_t index = 0; index < totals.size(); ++index)
+      totals[index] += table.discard_counts[index] - std::min(table.discard_counts[index], last_counts[index]);
+    last_counts = std::exchange(table.discard_counts, totals);
   }
 }
 
@@ -110,6 +142,7 @@ std::string format_server_metrics(const std::vector<ServerThreadSample>& threads
   writer.add_metric("chainps_server_memory_limit_bytes", "Limit of the allocated bytes.", process.memory_limit_bytes);
   writer.add_metric("chainps_server_buffer_bytes", "Memory of messages in flight.", Buffer::get_referenced_bytes());
   add_content_metrics(writer, threads);
+  add_discard_metrics(writer, threads);
   add_latency_metrics(writer, threads);
   add_worker_steps(writer, threads);
 

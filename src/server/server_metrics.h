@@ -2,6 +2,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include <array>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -9,10 +11,14 @@
 
 namespace chainps {
 
+/// The fields of RowDiscardCounts.
+using DiscardCounts = std::array<uint64_t, 5>;
+
 struct TableSample {
   std::string name;
   uint64_t row_count = 0;
   uint64_t allocated_bytes = 0;
+  DiscardCounts discard_counts{};
 };
 
 struct ServerThreadSample {
@@ -35,6 +41,21 @@ struct ServerThreadSample {
 // every table of every range at once could take longer than the failure timeout.
 ServerThreadSample start_thread_sample(const ServerNode& node);
 void extend_thread_sample(const ServerNode& node, ServerThreadSample& sample);
+
+/// Turns the discard counts of the present replicas into counters, which do not fall when a replica leaves.
+class DiscardCounters {
+ public:
+  /// Replaces the counts in the complete `sample` of one thread.
+  void convert_sample(ServerThreadSample& sample);
+
+ private:
+  struct TableCounters {
+    DiscardCounts last_counts{};
+    DiscardCounts totals{};
+  };
+
+  std::map<TableId, TableCounters> tables_;
+};
 
 /// Returns a server's /metrics page. `threads` is not empty.
 std::string format_server_metrics(const std::vector<ServerThreadSample>& threads);

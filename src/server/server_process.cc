@@ -293,6 +293,7 @@ class ServerProcess::State {
   }
 
   std::string render_metrics() {
+    const std::scoped_lock lock(metrics_mutex_);  // DiscardCounters needs the samples in their order.
     std::vector<ServerThreadSample> samples;
     samples.reserve(threads_.size());
     for (ServerThread& thread : threads_) {
@@ -305,10 +306,13 @@ class ServerProcess::State {
           return std::move(sample);
         });
       }
+      discard_counters_[sample.heartbeat.thread_index].convert_sample(sample);
     }
     return format_server_metrics(samples);
   }
 
+  std::mutex metrics_mutex_;
+  std::map<uint32_t, DiscardCounters> discard_counters_;  // By thread index.
   ServerId id_{};
   ServerInfo info_;
   ServerOptions successor_options_;  // With the ports that this one has bound.

@@ -98,8 +98,11 @@ struct StatusResponse {
   std::string worker_refusal;       // If not empty, why the cluster admits no worker. It is then not healthy.
   std::optional<RestoreStatus> restore;
   CatalogStatus catalog;
-  bool needs_checkpoint = false;  // The managers are to take one now, whatever the interval.
+  bool needs_checkpoint = false;       // The managers are to take one now, whatever the interval.
+  std::vector<ServerId> full_servers;  // Pushes have just been refused because these lack memory.
 
+  /// What operators are told. Tools that wait for replicas use `is_healthy`, since a full cluster starts and stops too.
+  [[nodiscard]] bool is_fully_operational() const { return is_healthy && full_servers.empty(); }
   [[nodiscard]] std::vector<ServerInfo> list_reachable_servers() const {
     std::vector<ServerInfo> result;
     for (const ServerStatus& server : servers) {

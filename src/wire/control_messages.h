@@ -214,6 +214,8 @@ struct ServerHeartbeat {
   std::optional<MapRecovery> abandoning_recovery;  // Because of which the thread refuses the managers' maps.
   std::optional<RegistryVersion> stored_registry;  // With disk durability: of the copy on disk.
   bool is_stored_map_stale = false;  // It relies on synced files that no range needs, so new epochs wait for a write.
+  ServerId full_server{};            // If not 0, the thread has just refused a push because this server lacks memory.
+  uint64_t memory_refusal_count = 0;
 };
 
 /// From a manager to a spare or a joiner: the `allocated_bytes` that it should prepare for. 0 withdraws the hint.
