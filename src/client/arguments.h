@@ -27,14 +27,4 @@ uint32_t select_block_size(const std::vector<uint64_t>& shape);
 std::vector<PullPart> make_pull_parts(ClusterId cluster_id, const std::vector<TablePull>& pulls, SectionKind kind);
 std::vector<PushPart> make_push_parts(ClusterId cluster_id, const std::vector<TablePush>& pushes, SectionKind kind);
 
-/// Whether a call with these PullParts or PushParts takes long enough to gain from several threads.
-template <class Part>
-bool is_large_call(const std::vector<Part>& parts) {
-  constexpr size_t kMinByteCount = 4 * kMiB;
-  constexpr size_t kBytesPerId = 64;  // Sorting and sending an id costs as much as copying these.
-  size_t byte_count = 0;
-  for (const Part& part : parts) byte_count += part.ids.size() * (kBytesPerId + part.table->spec.dim * sizeof(float));
-  return byte_count >= kMinByteCount;
-}
-
 }  // namespace chainps

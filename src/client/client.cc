@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "client/arguments.h"
 #include "client/client_core.h"
+#include "client/shared_backend.h"
 #include "wire/listing_messages.h"
 
 namespace chainps {
@@ -61,6 +62,11 @@ PullPlan prepare_pull(const ClientCore& core, const std::vector<TablePull>& pull
 
 Call start_pull(ClientCore& core, const std::vector<TablePull>& pulls, SectionKind kind, const Deadline& deadline,
                 Completion completion = {}) {
+  if (SegmentPool* segments = core.get_segments()) {
+    SharedRowsCommand command = make_shared_pull(*segments, make_pull_parts(core.get_cluster_id(), pulls, kind));
+    Call call = make_call({.byte_count = count_command_bytes(command)}, std::move(completion));
+    return core.submit_call({std::move(call), std::move(command)}, deadline);
+  }
   PullPlan plan = prepare_pull(core, pulls, kind);
   Call call = make_call({.byte_count = estimate_bytes(plan)}, std::move(completion));
   return core.submit_call({std::move(call), PullCommand{std::move(plan)}, collect_tables(pulls)}, deadline);
@@ -69,6 +75,7 @@ Call start_pull(ClientCore& core, const std::vector<TablePull>& pulls, SectionKi
 struct PreparedPush {
   Call call;
   std::vector<Buffer> fragments;
+  std::optional<SharedRowsCommand> shared_rows = {};  // Replaces `fragments` in a shared session.
 };
 
 PreparedPush prepare_push(const ClientCore& core, const std::vector<TablePush>& pushes, SectionKind kind,
@@ -83,6 +90,12 @@ PreparedPush prepare_push(const ClientCore& core, const std::vector<TablePush>& 
     }
     call->guard = push.guard;
   }
+  if (SegmentPool* segments = core.get_segments()) {
+    if (call->guard) throw Error(StatusCode::kInvalidArgument, "the push of a shard requires ranks_per_session=1");
+    SharedRowsCommand command = make_shared_push(*segments, parts, *call->fingerprint);
+    call->byte_count = count_command_bytes(command);
+    return {call, {}, std::move(command)};
+  }
   std::vector<Buffer> fragments = build_push(*core.get_range_index(), parts,
                                              {.rounds_gradients = core.get_options().bfloat16,
                                               .pool = select_pool(core, parts),
@@ -95,27 +108,42 @@ Call start_push(ClientCore& core, const std::vector<TablePush>& pushes, SectionK
                 const Deadline& deadline, Completion completion = {}) {
   PreparedPush push = prepare_push(core, pushes, kind, std::move(completion));
   Submission submission{std::move(push.call), PushCommand{std::move(push.fragments)}, collect_tables(pushes)};
+  if (push.shared_rows) submission.command = *std::move(push.shared_rows);
   return core.submit_push(submission, options, deadline);
+}
+
+/// Returns the command of the pull in the `command` of a push_pull that repeats `push`.
+SessionCommand extract_repeated_pull(SessionCommand& command, const Call& push) {
+  auto* shared_command = std::get_if<SharedPushPullCommand>(&command);
+  if (shared_command == nullptr) return PullAfterPushCommand{push, std::move(std::get<PushPullCommand>(command).plan)};
+  shared_command->pull_rows.operation = RankOperation::kPullAfterPushes;
+  shared_command->pull_rows.repeated_push = push;
+  return std::move(shared_command->pull_rows);
 }
 
 /// Returns the push and the pull.
 std::pair<Call, Call> start_push_pull(ClientCore& core, const std::vector<TablePush>& pushes,
                                       const std::vector<TablePull>& pulls, const PushOptions& options,
                                       const Deadline& deadline, Completion completion = {}) {
-  PullPlan plan = prepare_pull(core, pulls, SectionKind::kRead);
   // `completion` receives the push's failure, so flush() must not report it again.
   const auto ignore_status = [](const Status&) {};
   PreparedPush push = prepare_push(core, pushes, SectionKind::kGradients, completion ? ignore_status : Completion{});
-  push.call->byte_count += estimate_bytes(plan);
   const Call pull = make_call({}, std::move(completion));
-
-  Submission submission{push.call, PushPullCommand{std::move(push.fragments), pull, std::move(plan)},
-                        collect_tables(pushes, pulls)};
+  Submission submission{push.call, FlushCommand{}, collect_tables(pushes, pulls)};
+  if (push.shared_rows) {
+    SharedRowsCommand pull_rows =
+        make_shared_pull(*core.get_segments(), make_pull_parts(core.get_cluster_id(), pulls, SectionKind::kRead));
+    push.call->byte_count += count_command_bytes(pull_rows);
+    submission.command = SharedPushPullCommand{*std::move(push.shared_rows), pull, std::move(pull_rows)};
+  } else {
+    PullPlan plan = prepare_pull(core, pulls, SectionKind::kRead);
+    push.call->byte_count += estimate_bytes(plan);
+    submission.command = PushPullCommand{std::move(push.fragments), pull, std::move(plan)};
+  }
   const Call original = core.submit_push(submission, options, deadline);
   if (original != push.call) {
-    PullPlan& unused_plan = std::get<PushPullCommand>(submission.command).plan;
     try {
-      core.submit_call({pull, PullAfterPushCommand{original, std::move(unused_plan)}, collect_tables(pulls)}, deadline);
+      core.submit_call({pull, extract_repeated_pull(submission.command, original), collect_tables(pulls)}, deadline);
     } catch (...) {
       core.mark_interrupted(original);
       throw;
@@ -304,7 +332,11 @@ void Client::delete_rows(const std::vector<TableDeletion>& deletions, const Push
 void Client::assign_without_step(const std::vector<TablePush>& pushes, Timeout timeout) {
   const Deadline deadline = core_->begin_blocking_call(timeout);
   PreparedPush push = prepare_push(*core_, pushes, SectionKind::kAssign, {});
-  PushWithoutStepCommand command{std::move(push.fragments), push.call->guard};
+  SessionCommand command = PushWithoutStepCommand{std::move(push.fragments), push.call->guard};
+  if (push.shared_rows) {
+    push.shared_rows->operation = RankOperation::kPushWithoutStep;
+    command = *std::move(push.shared_rows);
+  }
   run_command(*core_, "a write", deadline, std::move(command), collect_tables(pushes));
 }
 

@@ -33,9 +33,9 @@ std::shared_ptr<ClientCore> ClientCore::connect(const ClusterFile& cluster, Clie
   if (options.merge_pushes && options.atomicity != Atomicity::kRange) {
     throw Error(StatusCode::kInvalidArgument, R"(merge_pushes requires atomicity "range", got "push")");
   }
-  if (options.max_pending_steps > 0 && (options.atomicity != Atomicity::kPush || options.ranks_per_session > 1)) {
-    throw_error(StatusCode::kInvalidArgument,
-                R"(max_pending_steps={} requires atomicity "push" and ranks_per_session=1)", options.max_pending_steps);
+  if (options.max_pending_steps > 0 && options.atomicity != Atomicity::kPush) {
+    throw_error(StatusCode::kInvalidArgument, R"(max_pending_steps={} requires atomicity "push")",
+                options.max_pending_steps);
   }
   check_shared_session_options(options);
   if (options.thread_count > ClientOptions::kMaxThreadCount) {
@@ -80,10 +80,9 @@ void ClientCore::open_session(const Call& call, const SessionOptions& options) {
     }
     complete_call(call, status);
   };
-  EventLoop& loop = io_thread_.get_loop();
-  session_ = segments_
-                 ? open_shared_session(loop, options, options_.ranks_per_session, options_.local_rank, complete_open)
-                 : open_own_session(io_thread_.get_transport(), options, complete_open);
+  session_ = segments_ ? open_shared_session(io_thread_, options, options_.ranks_per_session, options_.local_rank,
+                                             complete_open)
+                       : open_own_session(io_thread_.get_transport(), options, complete_open);
 }
 
 std::shared_ptr<const RangeIndex> ClientCore::get_range_index() const {

@@ -47,8 +47,8 @@ struct SharedRowsCommand {
   RankOperation operation{};
   std::vector<SharedPart> parts;
   std::shared_ptr<const SegmentPool::Lease> lease;
-  std::vector<std::pair<std::span<const float>, std::span<float>>> outputs;  // Of a pull, each after its source.
-  std::shared_ptr<CallState> repeated_push;                                  // As for PullAfterPushCommand.
+  std::vector<std::pair<std::span<const float>, PullPart>> outputs;  // Of a pull, each after its source.
+  std::shared_ptr<CallState> repeated_push;                          // As for PullAfterPushCommand.
 };
 
 struct SharedPushPullCommand {

@@ -22,7 +22,10 @@ struct RankRequestStarter {
   void operator()(CloseCommand /*command*/) const { start_request({.operation = RankOperation::kClose}); }
 
   void operator()(TablesCommand command) const {
-    start_request({.operation = RankOperation::kTables, .table_action = command.action, .table = {{}, command.spec}},
+    start_request({.operation = RankOperation::kTables,
+                   .table_action = command.action,
+                   .table = {{}, command.spec},
+                   .alteration = command.alteration},
                   [records = command.records](RankResponse& response) { *records = std::move(response.tables); });
   }
 
@@ -68,7 +71,10 @@ struct RankRequestStarter {
     const auto handle_response = [outputs = std::move(command.outputs), push = command.repeated_push,
                                   completion = make_completion(rows_call)](const RankResponse& response) {
       if (response.status.is_ok()) {
-        for (const auto& [source, target] : outputs) std::copy_n(source.begin(), target.size(), target.begin());
+        for (const auto& [source, part] : outputs) {
+          std::copy_n(source.begin(), part.output.size(), part.output.begin());
+          encode_bfloat16(source.first(part.bfloat16_output.size()), part.bfloat16_output.data());
+        }
       }
       completion(response.status.is_ok() && push ? push->status : response.status);
     };
@@ -84,10 +90,10 @@ struct RankRequestStarter {
 
 class SharedBackend final : public SessionBackend {
  public:
-  SharedBackend(EventLoop& loop, const SessionOptions& options, uint32_t rank_count, uint32_t local_rank,
+  SharedBackend(const HostThreads& threads, const SessionOptions& options, uint32_t rank_count, uint32_t local_rank,
                 Completion open_completion)
       : worker_(hash_worker_name(options.worker_name)),
-        session_(loop, options, rank_count, local_rank, std::move(open_completion)) {}
+        session_(threads, options, rank_count, local_rank, std::move(open_completion)) {}
 
   void start_submission(Submission submission, const CompletionFactory& make_completion) override {
     std::visit(RankRequestStarter{session_, submission.call, submission.tables, make_completion}, submission.command);
@@ -105,15 +111,21 @@ class SharedBackend final : public SessionBackend {
   RankSession session_;
 };
 
-void check_shared_values(const PushPart& part) {
+struct PartIdentity {
+  TableId table;
+  SectionKind kind;
+  std::optional<float> learning_rate;
+};
+
+void check_shared_values(const PushPart& part, std::span<const float> values) {
   const std::optional<size_t> index =
-      find_invalid_value(part.values, SectionHeader{.kind = part.kind}.get_magnitude_limit());
+      find_invalid_value(values, SectionHeader{.kind = part.kind}.get_magnitude_limit());
   if (!index) return;
   const size_t dim = get_section_dim(part.table->spec, part.kind);
   throw_error(StatusCode::kInvalidArgument,
               "table {:?}: the value of id {}, column {} is {}; NaN, infinity and gradients whose square overflows "
               "float32 are invalid",
-              part.table->spec.name, part.ids[*index / dim], *index % dim, part.values[*index]);
+              part.table->spec.name, part.ids[*index / dim], *index % dim, values[*index]);
 }
 
 /// Leases the segment of `command.parts`, and returns where they are in it.
@@ -139,9 +151,11 @@ void check_shared_session_options(const ClientOptions& options) {
   }
 }
 
-std::unique_ptr<SessionBackend> open_shared_session(EventLoop& loop, const SessionOptions& options, uint32_t rank_count,
-                                                    uint32_t local_rank, Completion open_completion) {
-  return std::make_unique<SharedBackend>(loop, options, rank_count, local_rank, std::move(open_completion));
+std::unique_ptr<SessionBackend> open_shared_session(const EventLoopThread& io_thread, const SessionOptions& options,
+                                                    uint32_t rank_count, uint32_t local_rank,
+                                                    Completion open_completion) {
+  const HostThreads threads{io_thread.get_loop(), io_thread.get_transport(), io_thread.get_pool()};
+  return std::make_unique<SharedBackend>(threads, options, rank_count, local_rank, std::move(open_completion));
 }
 
 SharedRowsCommand make_shared_pull(SegmentPool& segments, std::span<const PullPart> parts) {
@@ -150,22 +164,26 @@ SharedRowsCommand make_shared_pull(SegmentPool& segments, std::span<const PullPa
   const std::vector<SharedRows> rows = allocate_shared_rows(segments, command);
   for (size_t index = 0; index < parts.size(); ++index) {
     std::ranges::copy(parts[index].ids, rows[index].ids.begin());
-    command.outputs.emplace_back(rows[index].values, parts[index].output);
+    command.outputs.emplace_back(rows[index].values, parts[index]);
   }
   return command;
 }
 
-SharedRowsCommand make_shared_push(SegmentPool& segments, std::span<const PushPart> parts) {
+SharedRowsCommand make_shared_push(SegmentPool& segments, std::span<const PushPart> parts, uint64_t& fingerprint) {
   SharedRowsCommand command{.operation = RankOperation::kPush};
-  for (const PushPart& part : parts) {
-    check_shared_values(part);
+  for (const PushPart& part : parts)
     command.parts.push_back({*part.table, part.kind, part.learning_rate, part.ids.size()});
-  }
   const std::vector<SharedRows> rows = allocate_shared_rows(segments, command);
   for (size_t index = 0; index < parts.size(); ++index) {
-    std::ranges::copy(parts[index].ids, rows[index].ids.begin());
-    const std::span<float> values = rows[index].values;
-    std::fill(std::ranges::copy(parts[index].values, values.begin()).out, values.end(), 0.0F);
+    const PushPart& part = parts[index];
+    const auto [ids, values] = rows[index];
+    std::ranges::copy(part.ids, ids.begin());
+    std::ranges::copy(part.values, values.begin());
+    decode_bfloat16(part.bfloat16_values, values.data());
+    std::ranges::fill(values.subspan(part.values.size() + part.bfloat16_values.size()), 0.0F);
+    check_shared_values(part, values);
+    fingerprint = hash_encoded_value(PartIdentity{part.table->id, part.kind, part.learning_rate}, fingerprint);
+    fingerprint = hash_bytes(std::as_bytes(values), hash_bytes(std::as_bytes(ids), fingerprint));
   }
   return command;
 }

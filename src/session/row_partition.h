@@ -77,4 +77,14 @@ class RowPartition {
   size_t row_count_ = 0;
 };
 
+/// Whether a call with these PullParts or PushParts takes long enough to gain from several threads.
+template <class Part>
+bool is_large_call(const std::vector<Part>& parts) {
+  constexpr size_t kMinByteCount = 4 * kMiB;
+  constexpr size_t kBytesPerId = 64;  // Sorting and sending an id costs as much as copying these.
+  size_t byte_count = 0;
+  for (const Part& part : parts) byte_count += part.ids.size() * (kBytesPerId + part.table->spec.dim * sizeof(float));
+  return byte_count >= kMinByteCount;
+}
+
 }  // namespace chainps

@@ -34,14 +34,27 @@ std::span<Value> allocate_concatenation(const RankShares& shares, std::span<Valu
   return {reinterpret_cast<Value*>(buffers.emplace_back(Buffer::allocate(count * sizeof(Value))).data()), count};
 }
 
+/// The result is complete once `copies` is destroyed.
 template <class Value>
 std::span<const Value> concatenate_shares(const RankShares& shares, std::span<Value> SharedRows::* field,
-                                          std::vector<Buffer>& buffers) {
+                                          std::vector<Buffer>& buffers, TaskGroup& copies) {
   if (shares.size() == 1) return shares.front().rows.*field;
   const std::span<Value> result = allocate_concatenation(shares, field, buffers);
-  auto position = result.begin();
-  for (const RankShare& share : shares) position = std::ranges::copy(share.rows.*field, position).out;
+  Value* target = result.data();
+  for (const RankShare& share : shares) {
+    copies.run_task([source = share.rows.*field, target] { std::ranges::copy(source, target); });
+    target += (share.rows.*field).size();
+  }
   return result;
+}
+
+ThreadPool* select_merge_pool(const RankCalls& calls, const MergeOptions& options) {
+  std::vector<PullPart> parts;
+  for (const auto& call : calls) {
+    for (size_t index = 0; index < call->rows.size(); ++index)
+      parts.push_back({&call->request.parts[index].table, call->rows[index].ids});
+  }
+  return is_large_call(parts) ? options.pool : nullptr;
 }
 
 std::string describe_learning_rate(std::optional<float> learning_rate) {
@@ -62,9 +75,11 @@ void check_learning_rates(const RankShares& shares) {
 
 }  // namespace
 
-std::vector<Buffer> build_merged_push(const RangeIndex& ranges, const RankCalls& calls) {
+std::vector<Buffer> build_merged_push(const RangeIndex& ranges, const RankCalls& calls, const MergeOptions& options) {
   std::vector<Buffer> buffers;
   std::vector<PushPart> parts;
+  ThreadPool* pool = select_merge_pool(calls, options);
+  std::optional<TaskGroup> copies(pool);
   for (const auto& [key, shares] : group_shares(calls)) {
     const SharedPart& part = *shares.front().part;
     if (!parts.empty() && parts.back().table->id == part.table.id) {
@@ -73,13 +88,16 @@ std::vector<Buffer> build_merged_push(const RangeIndex& ranges, const RankCalls&
                   part.table.spec.name);
     }
     check_learning_rates(shares);
-    parts.push_back({&part.table, concatenate_shares(shares, &SharedRows::ids, buffers),
-                     concatenate_shares(shares, &SharedRows::values, buffers), part.kind, part.learning_rate});
+    parts.push_back({&part.table, concatenate_shares(shares, &SharedRows::ids, buffers, *copies),
+                     concatenate_shares(shares, &SharedRows::values, buffers, *copies), part.kind, part.learning_rate});
   }
-  return build_push(ranges, parts);
+  copies.reset();
+  return build_push(ranges, parts, {.rounds_gradients = options.bfloat16, .pool = pool});
 }
 
-MergedPull::MergedPull(RankCalls calls) : calls_(std::move(calls)) {
+MergedPull::MergedPull(RankCalls calls, const MergeOptions& options)
+    : calls_(std::move(calls)), options_{options.bfloat16, select_merge_pool(calls_, options)} {
+  TaskGroup id_copies(nullptr);
   for (const auto& [key, shares] : group_shares(calls_)) {
     const RankShare& first = shares.front();
     std::span<float> output = first.rows.values;
@@ -90,13 +108,14 @@ MergedPull::MergedPull(RankCalls calls) : calls_(std::move(calls)) {
         offset += share.rows.values.size();
       }
     }
-    parts_.push_back(
-        {&first.part->table, concatenate_shares(shares, &SharedRows::ids, buffers_), output, first.part->kind});
+    parts_.push_back({&first.part->table, concatenate_shares(shares, &SharedRows::ids, buffers_, id_copies), output,
+                      first.part->kind});
   }
 }
 
 void MergedPull::copy_rows_to_ranks() const {
-  for (const auto& [source, target] : copies_) std::ranges::copy(source, target.begin());
+  TaskGroup tasks(options_.pool);
+  for (const auto& copy : copies_) tasks.run_task([copy] { std::ranges::copy(copy.first, copy.second.begin()); });
 }
 
 }  // namespace chainps

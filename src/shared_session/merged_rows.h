@@ -20,23 +20,29 @@ struct RankCall {
 };
 using RankCalls = std::vector<std::shared_ptr<RankCall>>;
 
+struct MergeOptions {
+  bool bfloat16 = false;       // See ClientOptions::bfloat16.
+  ThreadPool* pool = nullptr;  // For large calls.
+};
+
 /// Returns the fragments of one push with the rows of all `calls`. The gradients of an id are summed in the order of
 /// `calls`, and of assigned values the last is used. Throws kInvalidArgument if the ranks disagree about a table.
-std::vector<Buffer> build_merged_push(const RangeIndex& ranges, const RankCalls& calls);
+std::vector<Buffer> build_merged_push(const RangeIndex& ranges, const RankCalls& calls, const MergeOptions& options);
 
 /// One pull of the union of the ids of several calls.
 class MergedPull {
  public:
-  explicit MergedPull(RankCalls calls);
+  MergedPull(RankCalls calls, const MergeOptions& options);
 
   [[nodiscard]] const RankCalls& get_calls() const { return calls_; }
   /// The result writes to this object, or to the calls' segments.
-  [[nodiscard]] PullPlan make_plan(const RangeIndex& ranges) const { return plan_pull(ranges, parts_); }
+  [[nodiscard]] PullPlan make_plan(const RangeIndex& ranges) const { return plan_pull(ranges, parts_, options_); }
   /// Call it once the pull has succeeded.
   void copy_rows_to_ranks() const;
 
  private:
   RankCalls calls_;
+  PullPlanOptions options_;
   std::vector<PullPart> parts_;
   std::vector<Buffer> buffers_;
   std::vector<std::pair<std::span<const float>, std::span<float>>> copies_;  // Each has its source first.

@@ -22,6 +22,7 @@ struct RankHello {
   std::string worker_name;
   Atomicity atomicity = Atomicity::kPush;
   bool bfloat16 = false;
+  bool has_pending_steps = false;
 };
 
 enum class RankOperation : uint8_t {
@@ -62,6 +63,7 @@ struct RankRequest {
   // For the other operations.
   TableAction table_action{};
   TableRecord table;
+  TableAlteration alteration;
 };
 
 struct WorkerStepRecord {

@@ -4,22 +4,23 @@ namespace chainps {
 
 static_assert(to_underlying(Session::kOpenCall) == RankResponse::kOpenId);
 
-RankSession::RankSession(EventLoop& loop, const SessionOptions& options, uint32_t rank_count, uint32_t local_rank,
-                         Completion open_completion)
-    : loop_(loop),
+RankSession::RankSession(const HostThreads& threads, const SessionOptions& options, uint32_t rank_count,
+                         uint32_t local_rank, Completion open_completion)
+    : loop_(threads.loop),
       hello_{.local_rank = local_rank,
              .rank_count = rank_count,
              .worker_name = options.worker_name,
              .atomicity = options.atomicity,
-             .bfloat16 = options.bfloat16},
+             .bfloat16 = options.bfloat16,
+             .has_pending_steps = options.stops_at_failed_push},
       rendezvous_name_(make_rendezvous_name(options.manager_addresses, options.worker_name)),
-      connect_timer_(loop, [this] { connect_host(); }) {
+      connect_timer_(loop_, [this] { connect_host(); }) {
   calls_[RankResponse::kOpenId] = {.operation = RankOperation::kTables,
                                    .handler = [completion = std::move(open_completion)](const RankResponse& response) {
                                      completion(response.status);
                                    }};
   if (local_rank == 0)
-    host_ = std::make_unique<SessionHost>(loop, options, hello_, std::bind_front(&RankSession::stop_calls, this));
+    host_ = std::make_unique<SessionHost>(threads, options, hello_, std::bind_front(&RankSession::stop_calls, this));
   connect_timer_.fire_within(0s);
 }
 

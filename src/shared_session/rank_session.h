@@ -16,7 +16,7 @@ class RankSession {
   using Lease = std::shared_ptr<const SegmentPool::Lease>;
 
   /// `open_completion`, whose call is Session::kOpenCall, runs once all ranks have connected.
-  RankSession(EventLoop& loop, const SessionOptions& options, uint32_t rank_count, uint32_t local_rank,
+  RankSession(const HostThreads& threads, const SessionOptions& options, uint32_t rank_count, uint32_t local_rank,
               Completion open_completion);
 
   [[nodiscard]] ClusterId get_cluster_id() const { return cluster_id_; }

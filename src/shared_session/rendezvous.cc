@@ -9,8 +9,9 @@ void refuse_peer(LocalChannel& channel, Status status) {
 }
 
 std::string describe_hello(const RankHello& hello) {
-  return fmt::format("worker_id={:?}, ranks_per_session={}, atomicity={:?}, bfloat16={}", hello.worker_name,
-                     hello.rank_count, hello.atomicity == Atomicity::kPush ? "push" : "range", hello.bfloat16);
+  return fmt::format("worker_id={:?}, ranks_per_session={}, atomicity={:?}, bfloat16={}, max_pending_steps{}0",
+                     hello.worker_name, hello.rank_count, hello.atomicity == Atomicity::kPush ? "push" : "range",
+                     hello.bfloat16, hello.has_pending_steps ? ">" : "=");
 }
 
 }  // namespace

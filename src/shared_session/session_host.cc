@@ -34,22 +34,24 @@ void check_equal_steps(const RankCalls& pushes) {
 
 }  // namespace
 
-SessionHost::SessionHost(EventLoop& loop, const SessionOptions& options, const RankHello& own_hello,
+SessionHost::SessionHost(const HostThreads& threads, const SessionOptions& options, const RankHello& own_hello,
                          Completion handle_failure)
     : worker_name_(options.worker_name),
+      merge_options_{own_hello.bfloat16, threads.pool},
+      stops_at_failed_push_(options.stops_at_failed_push),
       handle_failure_(std::move(handle_failure)),
       ranks_(own_hello.rank_count),
       pull_schedule_(ranks_.size()),
-      pull_timer_(loop,
+      pull_timer_(threads.loop,
                   [this] {
                     if (!waiting_pulls_.empty()) pull_schedule_.stop_waiting(waiting_pulls_.begin()->first);
                     start_ready_pulls();
                   }),
-      step_timer_(loop, [this] { log_delayed_step(); }),
-      rendezvous_(loop, make_rendezvous_name(options.manager_addresses, worker_name_), own_hello,
+      step_timer_(threads.loop, [this] { log_delayed_step(); }),
+      rendezvous_(threads.loop, make_rendezvous_name(options.manager_addresses, worker_name_), own_hello,
                   {[this] { begin_session(); }, std::bind_front(&SessionHost::handle_request, this),
                    std::bind_front(&SessionHost::handle_disconnection, this), handle_failure_}),
-      session_(loop, options, [this](const Status& status) {
+      session_(threads.transport, options, [this](const Status& status) {
         if (!status.is_ok()) return handle_failure_(status);
         is_session_open_ = true;
         begin_session();
@@ -162,6 +164,7 @@ bool SessionHost::try_start_step() {
     }
     send_step(step, pulls);
   } catch (const Error& error) {
+    if (stops_at_failed_push_) refusal_ = error.get_status();
     step->pushes.insert(step->pushes.end(), pulls.begin(), pulls.end());
     finish_step(*step, error.get_status());
   }
@@ -170,15 +173,16 @@ bool SessionHost::try_start_step() {
 
 void SessionHost::send_step(const std::shared_ptr<Step>& step, const RankCalls& pulls) {
   CHAINPS_CHECK(step->pushes.size() == ranks_.size());
+  throw_if_error(refusal_);
   check_equal_steps(step->pushes);
   add_tables(step->pushes);
-  std::vector<Buffer> fragments = build_merged_push(*session_.get_range_index(), step->pushes);
+  std::vector<Buffer> fragments = build_fragments(step->pushes);
   const uint64_t step_number = step->pushes.front()->request.step;
   const auto complete_push = [this, step](const Status& status) { finish_step(*step, status); };
   if (pulls.empty()) return session_.push(std::move(fragments), step_number, complete_push);
 
   add_tables(pulls);
-  const auto pull = std::make_shared<MergedPull>(pulls);
+  const auto pull = merge_pulls(pulls);
   PullPlan plan = pull->make_plan(*session_.get_range_index());
   track_call(pulls, [&] {
     return session_.push_pull(std::move(fragments), step_number, complete_push, std::move(plan),
@@ -213,9 +217,9 @@ void SessionHost::start_single_call(const Call& call) try {
   track_call({call}, [&] {
     switch (request.operation) {
       case RankOperation::kPushWithoutStep:
-        return session_.push_without_step(build_merged_push(*session_.get_range_index(), {call}), complete);
+        return session_.push_without_step(build_fragments({call}), complete);
       case RankOperation::kPullAfterPushes: {
-        const auto pull = std::make_shared<MergedPull>(RankCalls{call});
+        const auto pull = merge_pulls({call});
         return session_.push_pull(
             {}, 0, [](const Status&) {}, pull->make_plan(*session_.get_range_index()),
             [this, pull](const Status& status) { finish_pull(*pull, status); });
@@ -237,11 +241,13 @@ CallId SessionHost::start_listing(const Call& call, const Completion& completion
   const TableRecord& table = call->request.table;
   switch (call->request.operation) {
     case RankOperation::kTables:
-      return session_.request_tables(call->request.table_action, table.spec,
-                                     [completion, &response](const Status& status, const auto& tables) {
-                                       response.tables = tables;
-                                       completion(status);
-                                     });
+      return session_.request_tables(
+          call->request.table_action, table.spec,
+          [completion, &response](const Status& status, const auto& tables) {
+            response.tables = tables;
+            completion(status);
+          },
+          call->request.alteration);
     case RankOperation::kCountRows:
       session_.add_table(table);
       return session_.run_range_call<CountRowsCall>(completion, table.id, response.row_count);
@@ -296,7 +302,7 @@ void SessionHost::start_ready_pulls() {
 
 void SessionHost::start_pull(RankCalls calls) {
   add_tables(calls);
-  const auto pull = std::make_shared<MergedPull>(std::move(calls));
+  const auto pull = merge_pulls(std::move(calls));
   const auto complete = [this, pull](const Status& status) {
     const bool is_refused = status.code == StatusCode::kNotFound || status.code == StatusCode::kInvalidArgument ||
                             status.code == StatusCode::kDataLoss;
@@ -329,6 +335,14 @@ void SessionHost::cancel_call(uint32_t rank_index, uint64_t request_id) {
   const auto entry = running_calls_.extract({rank_index, request_id});
   if (entry && entry.mapped().use_count() == 1)
     session_.finish_call(*entry.mapped(), {StatusCode::kCancelled, "the call was cancelled"});
+}
+
+std::vector<Buffer> SessionHost::build_fragments(const RankCalls& pushes) const {
+  return build_merged_push(*session_.get_range_index(), pushes, merge_options_);
+}
+
+std::shared_ptr<MergedPull> SessionHost::merge_pulls(RankCalls calls) const {
+  return std::make_shared<MergedPull>(std::move(calls), merge_options_);
 }
 
 void SessionHost::add_tables(const RankCalls& calls) {

@@ -11,6 +11,13 @@
 
 namespace chainps {
 
+/// What the client of rank 0 lends to the host.
+struct HostThreads {
+  EventLoop& loop;
+  Transport& transport;  // Of the session. It runs on `loop`.
+  ThreadPool* pool;      // For large calls. May be null.
+};
+
 /// Runs the one Session of the ranks of a machine, in the process of rank 0, which is a client of it like the others.
 ///
 /// Invariant: a push with a step is sent only once every rank has contributed its part, and as one push of the
@@ -19,7 +26,8 @@ namespace chainps {
 class SessionHost {
  public:
   /// `handle_failure` runs if the session cannot begin. It must not destroy the host.
-  SessionHost(EventLoop& loop, const SessionOptions& options, const RankHello& own_hello, Completion handle_failure);
+  SessionHost(const HostThreads& threads, const SessionOptions& options, const RankHello& own_hello,
+              Completion handle_failure);
 
   [[nodiscard]] bool is_listening() const { return rendezvous_.is_listening(); }
   /// Returns the end of a timeout's message: what the host is waiting for, if it knows.
@@ -61,6 +69,8 @@ class SessionHost {
   /// Lets kCancel end the session's call `id`, which serves `calls`.
   void track_call(const RankCalls& calls, const std::function<CallId()>& start_call);
   void cancel_call(uint32_t rank_index, uint64_t request_id);
+  [[nodiscard]] std::vector<Buffer> build_fragments(const RankCalls& pushes) const;
+  [[nodiscard]] std::shared_ptr<MergedPull> merge_pulls(RankCalls calls) const;
   void add_tables(const RankCalls& calls);
   [[nodiscard]] RankResponse make_response(const Status& status) const;
   void send_response(const RankCall& call, RankResponse response);
@@ -68,6 +78,9 @@ class SessionHost {
   void log_delayed_step() const;
 
   std::string worker_name_;
+  MergeOptions merge_options_;
+  bool stops_at_failed_push_;
+  Status refusal_;  // With `stops_at_failed_push_`: of the first step that the session has not seen.
   Completion handle_failure_;
   std::vector<Rank> ranks_;
   std::deque<std::shared_ptr<Step>> steps_;  // Started, and not answered yet.
