@@ -116,7 +116,7 @@ std::list<FaultInjector::Victim> FaultInjector::list_candidates(const Fault& fau
   if (fault.target == FaultTarget::kWorkers) {
     const std::vector<ProcessId> processes = workers_.list_processes();
     for (size_t index = 0; index < workers_.get_victim_count(); ++index) {
-      candidates.push_back({.name = fmt::format("worker-{}", workers_.get_workers()[index]),
+      candidates.push_back({.name = fmt::format("worker-{}", workers_.get_victim_workers(index).front()),
                             .victim_index = index,
                             .process = processes[index]});
     }
@@ -157,7 +157,8 @@ void FaultInjector::record_fault(const Fault& fault, const std::list<Victim>& vi
   FaultRecord& record = records_.emplace_back(FaultRecord{.fault = fault});
   for (const Victim& victim : victims) {
     record.victim_names.push_back(victim.name);
-    if (victim.victim_index) record.workers.push_back(workers_.get_workers()[*victim.victim_index]);
+    if (victim.victim_index)
+      std::ranges::copy(workers_.get_victim_workers(*victim.victim_index), std::back_inserter(record.workers));
   }
 }
 

@@ -24,7 +24,9 @@ struct RunSpec {
   std::string prefix;  // Of the run's table names and worker ids. Unique in the cluster.
   PlanSettings plan;
 
-  [[nodiscard]] std::string get_worker_id(uint32_t worker) const { return prefix + "worker_" + std::to_string(worker); }
+  [[nodiscard]] std::string get_worker_id(uint32_t worker) const {
+    return prefix + "worker_" + std::to_string(worker - worker % plan.ranks_per_session);
+  }
 
   bool operator==(const RunSpec&) const = default;
 };

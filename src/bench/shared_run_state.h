@@ -21,6 +21,7 @@ struct alignas(64) WorkerState {
   std::atomic<WorkerPhase> phase;
   WorkerCounters<std::atomic<uint64_t>> counters;
   std::array<std::atomic<size_t>, 2> sample_counts;  // By CallKind.
+  uint64_t scheduled_step;                           // Of any rank of the session, in the state of its rank 0.
   std::array<char, 256> error;                       // Null-terminated. Valid in kStopped.
 };
 

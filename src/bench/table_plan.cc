@@ -97,11 +97,14 @@ void TablePlan::generate_updates(uint32_t worker, uint64_t step, std::vector<Row
         static_cast<uint64_t>(static_cast<double>(step - 1) * settings_.step_interval_s / table_.hot_set_drift_s);
     top_row = Random(seed_ - period).generate_below(table_.row_count);
   }
+  const uint32_t min_column_count =
+      table_.optimizer == OptimizerKind::kSgd ? 1 : worker % settings_.ranks_per_session + 1;
   updates.resize(ranks.size());
   std::ranges::transform(ranks, updates.begin(), [&](uint32_t rank) {
     const uint32_t row = rank + top_row - (rank >= table_.row_count - top_row ? table_.row_count : 0);
     const uint32_t column = (worker + row) % get_column_count(row);
-    return RowUpdate{row, column, weights_[random.generate_bits() % weights_.size()]};
+    const uint32_t weight = weights_[random.generate_bits() % weights_.size()];
+    return RowUpdate{row, column, min_column_count <= get_column_count(row) ? weight : 0};
   });
 }
 

@@ -28,6 +28,7 @@ struct PlanSettings {
   uint32_t worker_count = 0;
   uint64_t total_step_count = 0;  // A bound on the steps of all workers together.
   double step_interval_s = 0;     // Converts hot_set_drift_s to steps.
+  uint32_t ranks_per_session = 1;
 
   bool operator==(const PlanSettings&) const = default;
 };
@@ -45,6 +46,9 @@ Optimizer make_counting_optimizer(OptimizerKind kind);
 /// Weights are scaled to the length of the run, so that no counter outgrows float32. Under every optimizer an update
 /// raises the value in its column and leaves the others alone. A worker always uses the same column of a row, so few
 /// other workers can mask the absence of its update.
+///
+/// A shared session sums its ranks' gradients, which only SGD counts like separate ones. The ranks therefore use
+/// distinct columns, and under the other optimizers those for which a row has too few columns push zeros.
 class TablePlan {
  public:
   TablePlan(TableWorkload table, const PlanSettings& settings);

@@ -39,6 +39,7 @@ Worker::Worker(uint32_t index, Client client, std::span<const BenchTable> tables
   auto& counters = state_.counters;
   if (last_step < counters.acknowledged_step) counters.lost_step_count += counters.acknowledged_step - last_step;
   counters.submitted_step = counters.acknowledged_step = last_step;
+  state_.scheduled_step = last_step;
   step_ = last_step + 1;
 
   generate_rows(step_);
@@ -111,7 +112,11 @@ TimePoint Worker::get_due_time(uint64_t slot) const {
 }
 
 void Worker::schedule_push() {
-  if (slot_ < slot_count_ && get_elapsed_s(start_time_) < workload_.duration_s + kLateStartSeconds) {
+  // A step that one rank of a session has scheduled needs the others too.
+  uint64_t& scheduled_step = run_.get_worker(index_ - index_ % workload_.ranks_per_session).scheduled_step;
+  const bool is_in_time = get_elapsed_s(start_time_) < workload_.duration_s + kLateStartSeconds;
+  if (slot_ < slot_count_ && (is_in_time || scheduled_step == step_)) {
+    scheduled_step = step_;
     schedule_call(CallKind::kPush, get_due_time(slot_), get_due_time(slot_));
   } else {
     stop();

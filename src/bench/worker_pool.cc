@@ -30,15 +30,19 @@ size_t count_victims(const Workload& workload) {
 }  // namespace
 
 WorkerPool::WorkerPool(SharedRunState& run, WorkerPoolOptions options) : run_(run), options_(std::move(options)) {
+  const Workload& workload = run.get_workload();
   const Shard shard = options_.shard;
-  for (uint32_t worker = shard.index; worker < run.get_workload().worker_count; worker += shard.count)
-    workers_.push_back(worker);
-  victim_count_ = shard.index == 0 ? std::min(count_victims(run.get_workload()), workers_.size()) : 0;
-  const size_t shared_count = count_shared_processes(workers_.size() - victim_count_);
+  std::vector<uint32_t> sessions;
+  for (uint32_t session = shard.index; session < workload.get_session_count(); session += shard.count)
+    sessions.push_back(session);
+  victim_count_ = shard.index == 0 ? std::min(count_victims(workload), sessions.size()) : 0;
+  const size_t shared_count = count_shared_processes(sessions.size() - victim_count_);
   processes_.resize(victim_count_ + shared_count);
   // Interleaving spreads the due times of each process over the step interval.
-  for (size_t index = 0; index < workers_.size(); ++index) {
-    processes_[index < victim_count_ ? index : victim_count_ + index % shared_count].workers.push_back(workers_[index]);
+  for (size_t index = 0; index < sessions.size(); ++index) {
+    Process& process = processes_[index < victim_count_ ? index : victim_count_ + index % shared_count];
+    for (uint32_t rank = 0; rank < workload.ranks_per_session; ++rank)
+      process.workers.push_back(workers_.emplace_back(sessions[index] * workload.ranks_per_session + rank));
   }
 }
 
@@ -47,18 +51,20 @@ WorkerPool::~WorkerPool() {
   for (const Process& process : processes_) wait_for_exit(process.id);
 }
 
-size_t WorkerPool::count_shared_processes(size_t worker_count) const {
+size_t WorkerPool::count_shared_processes(size_t session_count) const {
   const Workload& workload = run_.get_workload();
-  const auto divide_workers = [&](size_t per_process) { return round_up(worker_count, per_process) / per_process; };
-  if (workload.workers_per_process > 0) return divide_workers(workload.workers_per_process);
+  const auto divide_sessions = [&](size_t per_process) { return round_up(session_count, per_process) / per_process; };
+  const size_t rank_count = workload.ranks_per_session;
+  if (workload.workers_per_process > 0)
+    return divide_sessions(round_up(size_t{workload.workers_per_process}, rank_count) / rank_count);
   // Half of the descriptors are left for reconnecting.
-  const size_t connection_count = workload.range_count + 1;
+  const size_t connection_count = workload.range_count + 2 * rank_count - 1;
   const size_t max_per_process = std::max<size_t>(1, sysconf(_SC_OPEN_MAX) / 2 / connection_count);
   // On one machine, a server pays for waking an idle worker thread, so few busy ones distort the result least.
   // Aligned workers, however, would mostly measure how they wait for each other in their process.
   const size_t cores_per_local_process = workload.is_aligned ? 2 : 4;
   const size_t preferred_count = options_.cpus.size() / (options_.is_cluster_local ? cores_per_local_process : 1);
-  return std::clamp(preferred_count, divide_workers(max_per_process), worker_count);
+  return std::clamp(preferred_count, divide_sessions(max_per_process), session_count);
 }
 
 void WorkerPool::start_processes() {
@@ -92,7 +98,7 @@ void WorkerPool::kill_process(size_t process_index) {
 }
 
 bool WorkerPool::is_pushing(size_t victim_index) const {
-  const auto& counters = run_.get_worker(workers_[victim_index]).counters;
+  const auto& counters = run_.get_worker(get_victim_workers(victim_index).front()).counters;
   return counters.submitted_step > counters.acknowledged_step;
 }
 

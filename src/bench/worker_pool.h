@@ -20,7 +20,7 @@ struct WorkerPoolOptions {
 
 /// The worker processes of one shard. They end with the pool, or with this process. Thread-safe.
 ///
-/// The workers that faults may target, called victims, each have a process of their own, which has the victim's index.
+/// The sessions that faults may target, called victims, each have a process of their own, which has the victim's index.
 class WorkerPool {
  public:
   WorkerPool(SharedRunState& run, WorkerPoolOptions options);
@@ -34,8 +34,10 @@ class WorkerPool {
   [[nodiscard]] const std::vector<uint32_t>& get_workers() const { return workers_; }
   [[nodiscard]] std::vector<ProcessId> list_processes() const;
 
-  /// The victims are the first elements of get_workers().
   [[nodiscard]] size_t get_victim_count() const { return victim_count_; }
+  [[nodiscard]] const std::vector<uint32_t>& get_victim_workers(size_t victim_index) const {
+    return processes_[victim_index].workers;
+  }
   [[nodiscard]] bool is_pushing(size_t victim_index) const;
   void kill_process(size_t process_index);
   void start_process(size_t process_index);
@@ -47,7 +49,7 @@ class WorkerPool {
     bool is_killed = false;
   };
 
-  [[nodiscard]] size_t count_shared_processes(size_t worker_count) const;
+  [[nodiscard]] size_t count_shared_processes(size_t session_count) const;
 
   SharedRunState& run_;
   WorkerPoolOptions options_;

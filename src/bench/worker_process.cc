@@ -7,7 +7,7 @@
 #include "bench/waiting.h"
 #include "bench/worker.h"
 #include "client/event_loop_thread.h"
-#include "os/parallel.h"
+#include "net/cluster_file.h"
 
 namespace chainps::bench {
 namespace {
@@ -42,6 +42,7 @@ std::vector<std::optional<Client>> connect_clients(const WorkerProcessOptions& o
   constexpr size_t kMaxConcurrentConnects = 8;
   const Workload& workload = run.get_workload();
   std::vector<std::optional<Client>> clients(options.workers.size());
+  const auto io_thread = std::make_shared<EventLoopThread>(ClusterFile::read(options.cluster_file).read_credentials());
   const auto connect_worker = [&](size_t index) {
     ClientOptions client_options{.coalesce = workload.coalesce,
                                  .atomicity = workload.atomicity,
@@ -49,13 +50,20 @@ std::vector<std::optional<Client>> connect_clients(const WorkerProcessOptions& o
                                  .merge_pushes = workload.merge_pushes,
                                  .group_ranges = workload.group_ranges};
     client_options.worker_id = run.get_spec().get_worker_id(options.workers[index]);
-    if (index > 0) client_options.io_thread = clients.front()->get_io_thread();
+    client_options.ranks_per_session = workload.ranks_per_session;
+    client_options.local_rank = index % workload.ranks_per_session;
+    client_options.io_thread = io_thread;
     clients[index] = Client::connect(options.cluster_file, client_options);
   };
-  connect_worker(0);
-  run_in_parallel(std::min(kMaxConcurrentConnects, clients.size() - 1), [&](size_t thread_index, size_t thread_count) {
-    for (size_t index = 1 + thread_index; index < clients.size(); index += thread_count) connect_worker(index);
-  });
+  // The ranks of a session wait for each other, so each has its own thread.
+  const size_t total_thread_count = std::min(kMaxConcurrentConnects * workload.ranks_per_session, clients.size());
+  std::vector<std::future<void>> threads;
+  for (size_t first_index = 0; first_index < total_thread_count; ++first_index) {
+    threads.push_back(std::async(std::launch::async, [&, first_index] {
+      for (size_t index = first_index; index < clients.size(); index += total_thread_count) connect_worker(index);
+    }));
+  }
+  for (std::future<void>& thread : threads) thread.get();
   return clients;
 }
 
@@ -78,6 +86,7 @@ void run_worker_process(const WorkerProcessOptions& options) {
   for (size_t index = 0; index < clients.size(); ++index)
     workers.emplace_back(options.workers[index], *std::move(clients[index]), tables, gradients, run);
   run_workers(workers, io_thread->get_loop(), run, is_restart);
+  while (!workers.empty()) workers.pop_back();  // Closing rank 0 of a session waits for its other ranks.
 }
 
 }  // namespace chainps::bench

@@ -12,6 +12,7 @@
 #include "launcher/cluster_record.h"
 #include "os/toml_reader.h"
 #include "ring/cluster_map.h"
+#include "shared_session/messages.h"
 
 namespace chainps::bench {
 namespace {
@@ -72,7 +73,7 @@ TableWorkload read_tensor(TomlReader& reader, const Workload& workload) {
 }
 
 uint32_t get_max_victim_count(FaultTarget target, const Workload& workload) {
-  if (target == FaultTarget::kWorkers) return workload.worker_count;
+  if (target == FaultTarget::kWorkers) return workload.get_session_count();
   if (target == FaultTarget::kDomain) return workload.failure_domain_count - 1;
   if (target == FaultTarget::kManager || target == FaultTarget::kEtcdLeader) return kLocalManagerCount;
   return target <= FaultTarget::kTail ? workload.replica_count : workload.server_count + workload.spare_count;
@@ -107,6 +108,9 @@ void read_cluster_keys(TomlReader& reader, Workload& workload) {
 void read_worker_keys(TomlReader& reader, Workload& workload) {
   workload.worker_count = reader.read_integer("workers", 1, kMaxWorkerCount);
   workload.workers_per_process = reader.read_integer("workers_per_process", 1, kMaxWorkerCount, 0);
+  workload.ranks_per_session = reader.read_integer("ranks_per_session", 1, kMaxRanksPerSession, 1);
+  if (workload.worker_count % workload.ranks_per_session != 0)
+    reader.reject_value("ranks_per_session", fmt::format("must divide workers = {}", workload.worker_count));
   workload.coalesce = reader.read_boolean("coalesce", workload.coalesce);
   workload.atomicity = reader.read_enum<Atomicity>("atomicity", kAtomicityNames, workload.atomicity);
   workload.bfloat16 = reader.read_boolean("bfloat16", workload.bfloat16);
@@ -135,12 +139,14 @@ std::string_view get_action_name(FaultAction action) { return kActionNames[stati
 std::string_view get_target_name(FaultTarget target) { return kTargetNames[static_cast<size_t>(target)]; }
 
 double Workload::get_step_interval_s(uint32_t worker) const {
-  const bool is_straggler = std::round((worker + 1) * straggler_fraction) > std::round(worker * straggler_fraction);
+  const uint32_t session = worker / ranks_per_session;
+  const bool is_straggler = std::round((session + 1) * straggler_fraction) > std::round(session * straggler_fraction);
   return step_interval_ms / 1000 * (is_straggler ? straggler_factor : 1);
 }
 
 double Workload::get_due_time_s(uint32_t worker, uint64_t slot) const {
-  const double phase = is_aligned ? 0 : static_cast<double>(worker) / worker_count;
+  const uint32_t session = worker / ranks_per_session;
+  const double phase = is_aligned ? 0 : static_cast<double>(session) / get_session_count();
   return (static_cast<double>(slot) + phase) * get_step_interval_s(worker);
 }
 

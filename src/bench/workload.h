@@ -54,7 +54,7 @@ struct Fault {
   double at_s = 0;
   FaultAction action{};
   FaultTarget target{};
-  uint32_t count = 1;  // Of processes, or of failure domains for kDomain.
+  uint32_t count = 1;  // Of processes, of sessions for kWorkers, or of failure domains for kDomain.
   double duration_s = 0;
   /// Selects the range and the manager, modulo their number. Without it: the busiest range and the first manager.
   std::optional<uint32_t> target_index;
@@ -85,6 +85,7 @@ struct Workload {
 
   uint32_t worker_count = 0;
   uint32_t workers_per_process = 0;  // 0: chosen by the bench.
+  uint32_t ranks_per_session = 1;    // Consecutive workers share a session, a schedule and a process.
   bool coalesce = false;
   Atomicity atomicity = Atomicity::kPush;
   bool bfloat16 = false;
@@ -102,6 +103,7 @@ struct Workload {
   std::vector<TableWorkload> tables;
   std::vector<Fault> faults;  // In order of time.
 
+  [[nodiscard]] uint32_t get_session_count() const { return worker_count / ranks_per_session; }
   [[nodiscard]] double get_step_interval_s(uint32_t worker) const;
   /// The time from the start of the run at which step `slot` of the worker's schedule, counted from 0, is due.
   [[nodiscard]] double get_due_time_s(uint32_t worker, uint64_t slot) const;

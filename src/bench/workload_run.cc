@@ -37,7 +37,8 @@ WorkloadRun::WorkloadRun(Testbed& testbed, const Workload& workload, const RunOp
           .plan = {.seed = workload.seed,
                    .worker_count = workload.worker_count,
                    .total_step_count = workload.worker_count * workload.get_max_step_count() + options.extra_step_count,
-                   .step_interval_s = workload.step_interval_ms / 1000}},
+                   .step_interval_s = workload.step_interval_ms / 1000,
+                   .ranks_per_session = workload.ranks_per_session}},
       client_(connect_client(testbed.get_cluster_file())) {
   for (const BenchTable& table : open_tables(client_, workload, spec_)) {
     const TableWorkload& layout = table.plan.get_table();

@@ -57,6 +57,21 @@ def test_loss_of_a_failure_domain_kills_its_servers_and_spares(tmp_path):
     assert report["healthy"]
 
 
+@pytest.mark.parametrize("push_pull", [False, True])
+def test_shared_sessions_pass_the_checks_through_faults(tmp_path, push_pull):
+    tables = [
+        {"name": optimizer, "optimizer": optimizer, "rows": 100, "dim": dim, "rows_per_step": 20}
+        for optimizer, dim in zip(OPTIMIZERS, [1, 2, 8, 3, 8], strict=True)
+    ]
+    faults = [
+        {"at_s": 0.3, "action": "kill", "target": "head"},
+        {"at_s": 0.4, "action": "restart", "target": "workers", "duration_s": 0.1},
+    ]
+    settings = {"workers": 12, "ranks_per_session": 4, "spare_servers": 1, "push_pull": push_pull, "duration_s": 2}
+    report = run_bench(tmp_path, tables=tables, faults=faults, **settings)
+    assert report["checked_pushes"] > 0 and report["checked_pushes"] % 4 == 0
+
+
 def test_fault_without_a_target_fails_the_run(tmp_path):
     report = run_bench(tmp_path, expect_success=False, faults=[{"at_s": 0.5, "action": "kill", "target": "joiner"}])
     (error,) = report["errors"]
