@@ -150,7 +150,7 @@ class Client {
   std::vector<WorkerProgress> list_assigning_workers(const std::optional<Table>& table = {}, Timeout timeout = {});
 
   /// Applies one optimizer step to each row, exactly once and atomically across tables and ranges. Returns when the
-  /// push is acknowledged. Each table may appear once. The limit is 256 MiB of distinct ids and their values.
+  /// push is acknowledged. Each table may appear once. The limit is 2 GiB of distinct ids and float32 values.
   /// With ClientOptions::max_pending_steps it returns once the push is submitted, and a later call throws its error.
   void push(const std::vector<TablePush>& pushes, const PushOptions& options = {});
   /// Pushes are applied and acknowledged in step order.

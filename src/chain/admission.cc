@@ -19,6 +19,7 @@ Admission::Admission(const ServerContext& server, const RangeConfig& config, con
       clock_(server, config, log, append_entry_, [this] { return memory_admission_.has_free_memory(); }),
       memory_admission_(server, config, log, replies, clock_,
                         [this](Buffer request) { merge_or_append_request(std::move(request)); }),
+      disk_admission_(server, config, log, replies, memory_admission_),
       merger_(server.transport, server.limits.merge_delay, append_entry_),
       progress_time_(server.transport.get_time()) {}
 
@@ -29,14 +30,15 @@ void Admission::submit_request(Buffer request, bool is_synced) {
     replies_.refuse_request(request, *refusal);
   } else if (is_synced) {
     if (get_header<RequestHeader>(request).operation == Operation::kStage) clock_.advance_time();
-    disk_admission_.submit_request(std::move(request));
+    commit_pacer_.submit_request(std::move(request));
   } else {
     hold_request(std::move(request));
   }
 }
 
 std::optional<Outcome> Admission::check_request(const Buffer& request) const {
-  if (is_stalled() || log_.get_retained_bytes() + held_bytes_ > server_.limits.retained_bytes) {
+  if (is_stalled() ||
+      log_.get_retained_bytes() + held_bytes_ + commit_pacer_.get_held_bytes() > server_.limits.retained_bytes) {
     record_probe("head_retry");
     return Outcome{ReplyCode::kRetry};
   }
@@ -68,7 +70,7 @@ std::vector<Buffer> Admission::take_held_requests() {
 }
 
 void Admission::submit_held_requests() {
-  for (Buffer& request : take_held_requests()) disk_admission_.submit_request(std::move(request));
+  for (Buffer& request : take_held_requests()) commit_pacer_.submit_request(std::move(request));
 }
 
 void Admission::merge_or_append_request(Buffer request) {
@@ -77,6 +79,7 @@ void Admission::merge_or_append_request(Buffer request) {
 
 void Admission::refuse_waiting_requests() {
   refuse_requests(take_held_requests());
+  refuse_requests(commit_pacer_.take_held_requests());
   refuse_requests(merger_.take_fragments());
   memory_admission_.refuse_deferred_requests();
   disk_admission_.refuse_waiting_fragments();
@@ -109,6 +112,7 @@ void Admission::detect_stall(bool is_synced) {
     if (is_synced && server_.links.get_backlog() >= kMinCongestedBacklog) return;
     is_stall_reported_ = true;
     refuse_requests(take_held_requests());
+    refuse_requests(commit_pacer_.take_held_requests());
     refuse_retained_entries();
   }
 }

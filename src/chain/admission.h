@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "chain/commit_pacer.h"
 #include "chain/disk_admission.h"
 #include "chain/memory_admission.h"
 #include "chain/push_merger.h"
@@ -16,9 +17,10 @@ namespace chainps {
 /// entry cannot. The stages are:
 ///
 ///  1. Validation, and the limits on retained and staged bytes. Until SYNC, the request is then held.
-///  2. DiskAdmission, which may delay a large fragment.
-///  3. MemoryAdmission, which may defer a fragment that creates rows.
-///  4. PushMerger, which may sum a fragment with those of other workers.
+///  2. CommitPacer, which may hold a request that carries a large commit.
+///  3. DiskAdmission, which may delay a large fragment.
+///  4. MemoryAdmission, which may defer a fragment that creates rows.
+///  5. PushMerger, which may sum a fragment with those of other workers.
 class Admission {
  public:
   /// `append_entry` receives what has passed all stages.
@@ -59,7 +61,9 @@ class Admission {
   std::function<void(Buffer)> append_entry_;
   RangeClock clock_;
   MemoryAdmission memory_admission_;
-  DiskAdmission disk_admission_{server_, log_, replies_, memory_admission_};
+  DiskAdmission disk_admission_;
+  CommitPacer commit_pacer_{
+      server_, log_, [this](Buffer request) { disk_admission_.submit_request(std::move(request)); }, append_entry_};
   PushMerger merger_;
   std::vector<Buffer> held_requests_;
   size_t held_bytes_ = 0;

@@ -43,8 +43,8 @@ uint64_t DiskAdmission::get_unapplied_bytes() const {
   return log_.get_retained_bytes() + next_stage_.get_deferred_bytes();
 }
 
-bool DiskAdmission::is_within_limit() const {
-  return get_unapplied_bytes() + log_.get_state().sessions.get_staged_bytes() < get_limit_bytes();
+bool DiskAdmission::is_within_limit(uint64_t limit_bytes) const {
+  return get_unapplied_bytes() + log_.get_state().sessions.get_staged_bytes() < limit_bytes;
 }
 
 void DiskAdmission::submit_request(Buffer request) {
@@ -52,20 +52,22 @@ void DiskAdmission::submit_request(Buffer request) {
   // The first push of each new client would otherwise precede those of all clients that have advanced their clocks.
   if (header.operation == Operation::kFence && has_waiting_fragments() && !is_bug_seeded("new_client_keeps_its_clock"))
     replies_.report_later_push(header, latest_start_time_);
-  const uint64_t limit_bytes = header.operation == Operation::kStage ? get_limit_bytes() : kNoLimit;
-  if (limit_bytes == kNoLimit) return next_stage_.submit_request(std::move(request));
+  if (header.operation != Operation::kStage) return next_stage_.submit_request(std::move(request));
 
   const bool is_staged = (header.flags & kApplyOnArrival) == 0;
   if (is_staged && is_large_fragment(request)) {
     add_waiting_fragment(std::move(request));
     return admit_waiting_fragments();
   }
+  const uint64_t limit_bytes = get_limit_bytes();
+  if (limit_bytes == kNoLimit) return next_stage_.submit_request(std::move(request));
   // Each worker's oldest small push may be staged beyond the limit. It has a margin, because the waiting fragments keep
   // the log at the limit.
   const bool is_pipelined = is_staged && header.sequence > header.commit.sequence + 1;
   const uint64_t margin_bytes =
       limit_bytes > 0 ? std::min<uint64_t>(kTargetRequestBytes + 2 * limit_bytes, kMaxRequestBytes) : 0;
-  const bool is_admitted = is_pipelined ? is_within_limit() : get_unapplied_bytes() < limit_bytes + margin_bytes;
+  const bool is_admitted =
+      is_pipelined ? is_within_limit(limit_bytes) : get_unapplied_bytes() < limit_bytes + margin_bytes;
   if (is_admitted) return next_stage_.submit_request(std::move(request));
   replies_.refuse_request(request, {ReplyCode::kRetry});
 }
@@ -87,7 +89,9 @@ void DiskAdmission::add_waiting_fragment(Buffer fragment) {
   }
   waiting_bytes_ += fragment.size();
   waiting_fragments_[key] = std::move(fragment);
-  while (waiting_bytes_ > server_.limits.staged_bytes && waiting_fragments_.size() > 1)
+  const uint64_t max_waiting_bytes = std::min<uint64_t>(
+      std::max<uint64_t>(staging_budget_.get_range_share(), kMaxRequestBytes), server_.limits.staged_bytes);
+  while (waiting_bytes_ > max_waiting_bytes && waiting_fragments_.size() > 1)
     replies_.refuse_request(take_fragment(std::prev(waiting_fragments_.end())), {ReplyCode::kRetry});
 }
 
@@ -106,10 +110,16 @@ bool DiskAdmission::is_current_push_in_flight() const {
   return next_stage_.get_deferred_bytes() > 0;
 }
 
-const SessionRecord* DiskAdmission::find_current_session() const {
-  const SessionRecord* record =
-      log_.get_state().sessions.find_staging_record(current_push_.worker, current_push_.sequence);
-  return record != nullptr && (record->ballot == current_ballot_ || !record->is_open) ? record : nullptr;
+const SessionRecord* DiskAdmission::find_staging_session(const PushKey& push, const Ballot& ballot) const {
+  const SessionRecord* record = log_.get_state().sessions.find_staging_record(push.worker, push.sequence);
+  return record != nullptr && (record->ballot == ballot || !record->is_open) ? record : nullptr;
+}
+
+void DiskAdmission::forget_finished_pushes() {
+  std::erase_if(admitted_pushes_, [this](const auto& entry) {
+    const auto& [key, push] = entry;
+    return push.last_index <= log_.get_applied_index() && find_staging_session(key, push.ballot) == nullptr;
+  });
 }
 
 bool DiskAdmission::has_blocked_older_push(Duration timeout) const {
@@ -139,6 +149,10 @@ void DiskAdmission::adopt_staged_push() {
     const Buffer fragment = log_.get_state().sessions.find_largest_push().fragment;
     if (fragment.empty() || !is_large_fragment(fragment)) return;
     const auto& header = get_header<RequestHeader>(fragment);
+    const auto is_same_push = [&](const auto& entry) {
+      return entry.first.worker == header.worker && entry.first.sequence == header.sequence;
+    };
+    if (std::ranges::any_of(admitted_pushes_, is_same_push)) return;
     current_push_ = {kUnknownStartTime, header.worker, header.sequence};
     current_ballot_ = header.ballot;
     current_push_time_ = server_.transport.get_time();
@@ -164,6 +178,14 @@ DiskAdmission::WaitingFragments::iterator DiskAdmission::select_fragment() {
       if (!has_blocked_older_push(session->is_open ? kPreemptionTimeout : kFencedPreemptionTimeout))
         return waiting_fragments_.end();
       record_probe("push_preempted");
+    } else if (forget_finished_pushes();
+               !admitted_pushes_.empty() && admitted_pushes_.begin()->first < waiting_fragments_.begin()->first.first) {
+      // An older push is between two fragments. If a younger one overtook it here only, one would have to be aborted.
+      record_probe("older_push_keeps_its_turn");
+      current_push_ = admitted_pushes_.begin()->first;
+      current_ballot_ = admitted_pushes_.begin()->second.ballot;
+      current_push_time_ = now;
+      return waiting_fragments_.end();
     }
     position = waiting_fragments_.begin();
     current_push_ = position->first.first;
@@ -171,7 +193,7 @@ DiskAdmission::WaitingFragments::iterator DiskAdmission::select_fragment() {
   current_push_time_ = now;
   current_ballot_ = get_header<RequestHeader>(position->second).ballot;
   // One fragment is admitted however full the log is, so that small pushes do not starve a large one.
-  const uint64_t limit_bytes = get_limit_bytes();
+  const uint64_t limit_bytes = get_large_push_limit();
   const bool has_room = limit_bytes > 0 && (get_unapplied_bytes() < limit_bytes || !is_current_push_in_flight());
   return has_room ? position : waiting_fragments_.end();
 }
@@ -180,10 +202,12 @@ void DiskAdmission::admit_waiting_fragments() {
   // A raised limit must not release more in one loop iteration than a few requests.
   for (size_t admitted_bytes = 0; !waiting_fragments_.empty() && admitted_bytes < kMaxRequestBytes &&
                                   log_.get_retained_bytes() <= server_.limits.retained_bytes;) {
-    const auto position = is_within_limit() ? waiting_fragments_.begin() : select_fragment();
+    const auto position = is_within_limit(get_large_push_limit()) ? waiting_fragments_.begin() : select_fragment();
     if (position == waiting_fragments_.end()) break;
     admitted_bytes += position->second.size();
     progress_time_ = server_.transport.get_time();
+    admitted_pushes_[position->first.first] = {get_header<RequestHeader>(position->second).ballot,
+                                               log_.get_last_index() + 1};
     next_stage_.submit_request(take_fragment(position));
   }
   if (waiting_fragments_.empty()) return;
@@ -197,6 +221,7 @@ void DiskAdmission::refuse_waiting_fragments() {
 }
 
 void DiskAdmission::handle_tick() {
+  forget_finished_pushes();
   if (server_.transport.get_time() - progress_time_ > kQueueStallTimeout) return refuse_waiting_fragments();
   // The push of each dead worker would hold up the queue until a manager has recovered it.
   for (auto next = waiting_fragments_.begin(); next != waiting_fragments_.end();) {

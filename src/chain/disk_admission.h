@@ -4,11 +4,13 @@
 #include <optional>
 
 #include "chain/memory_admission.h"
+#include "chain/staging_budget.h"
 
 namespace chainps {
 
 /// Keeps the pushes of a range within the disk space of its members. See DiskBudget. Each member reports the lowest
-/// limit of itself and its successors to its predecessor, and the head enforces it.
+/// limit of itself and its successors to its predecessor, and the head enforces it. For large fragments, the range's
+/// StagingBudget is a second limit, which keeps them within the members' memory.
 ///
 /// Beyond the limit, large fragments wait at the head, and one push at a time is staged, oldest first. A push needs all
 /// its ranges, so two that each held one range would wait for each other forever. Invariant: all heads order the pushes
@@ -16,12 +18,17 @@ namespace chainps {
 /// that incomplete pushes do not accumulate on the disk, and its worker sends it again. A push commits after its
 /// worker's earlier ones, which are older. A client whose clock is ahead would wait behind all others, so the head
 /// tells those its start time, and they advance their clocks.
+///
+/// So a range holds at most its limit and one push, and there is no deadlock. The oldest incomplete push waits on each
+/// range only for one younger push, which either completes or stalls and is aborted. The client sends each range its
+/// fragments regardless of the others, so the oldest push completes. Its commit passes the queue, and frees its memory.
 class DiskAdmission {
  public:
   static constexpr uint64_t kNoLimit = UINT64_MAX;
 
-  DiskAdmission(const ServerContext& server, const RangeLog& log, const ReplyPath& replies, MemoryAdmission& next_stage)
-      : server_(server), log_(log), replies_(replies), next_stage_(next_stage) {}
+  DiskAdmission(const ServerContext& server, const RangeConfig& config, const RangeLog& log, const ReplyPath& replies,
+                MemoryAdmission& next_stage)
+      : server_(server), log_(log), replies_(replies), next_stage_(next_stage), staging_budget_(server, config) {}
 
   /// Head only, after SYNC. Passes the valid `request` to the next stage or answers RETRY, now or later.
   void submit_request(Buffer request);
@@ -50,15 +57,28 @@ class DiskAdmission {
     auto operator<=>(const PushKey&) const = default;
   };
 
+  struct AdmittedPush {
+    Ballot ballot;
+    LogIndex last_index{};  // Of its latest fragment.
+  };
+
   using WaitingFragments = std::map<std::pair<PushKey, uint32_t>, Buffer>;  // By push and fragment index.
 
+  /// That of the disks.
   [[nodiscard]] uint64_t get_limit_bytes() const;
+  [[nodiscard]] uint64_t get_large_push_limit() {
+    return std::min(get_limit_bytes(), staging_budget_.get_range_share());
+  }
   [[nodiscard]] uint64_t get_unapplied_bytes() const;
-  [[nodiscard]] bool is_within_limit() const;
+  [[nodiscard]] bool is_within_limit(uint64_t limit_bytes) const;
   /// Whether a fragment of `current_push_` may be on its way to the tail.
   [[nodiscard]] bool is_current_push_in_flight() const;
-  /// Returns null unless `current_push_` has staged fragments.
-  [[nodiscard]] const SessionRecord* find_current_session() const;
+  /// Returns null unless `push` has staged fragments.
+  [[nodiscard]] const SessionRecord* find_staging_session(const PushKey& push, const Ballot& ballot) const;
+  [[nodiscard]] const SessionRecord* find_current_session() const {
+    return find_staging_session(current_push_, current_ballot_);
+  }
+  void forget_finished_pushes();
   /// Whether an older push waits, and `current_push_` has had no fragment in flight for `timeout`.
   [[nodiscard]] bool has_blocked_older_push(Duration timeout) const;
   void adopt_staged_push();
@@ -72,6 +92,8 @@ class DiskAdmission {
   const RangeLog& log_;
   const ReplyPath& replies_;
   MemoryAdmission& next_stage_;
+  StagingBudget staging_budget_;
+  std::map<PushKey, AdmittedPush> admitted_pushes_;  // In this epoch, and perhaps still staged.
   uint64_t downstream_limit_bytes_ = kNoLimit;
   uint64_t reported_limit_bytes_ = kNoLimit;
   WaitingFragments waiting_fragments_;

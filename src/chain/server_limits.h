@@ -14,6 +14,8 @@ struct ServerLimits {
   size_t retained_bytes = 64 * kMiB;
   /// Per range: beyond it, only a worker's oldest pending push is admitted.
   size_t staged_bytes = 256 * kMiB;
+  /// Per server: caps its StagingBudget. A few pushes keep it busy, and more would only take memory.
+  size_t max_staging_budget_bytes = 1 * kGiB;
   /// Per range: caps the limit that DiskAdmission derives from the free disk space.
   size_t pending_push_bytes = SIZE_MAX;
   /// Per thread: beyond it, joiner logs spill to the data directory.

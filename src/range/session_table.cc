@@ -221,6 +221,14 @@ const SessionRecord* SessionTable::find_staging_record(WorkerId worker, uint64_t
   return is_staged ? &found->second.record : nullptr;
 }
 
+size_t SessionTable::count_extra_fragments(WorkerId worker, uint64_t sequence) const {
+  const auto found = sessions_.find(worker);
+  if (found == sessions_.end()) return 0;
+  const auto& staged = found->second.staged;
+  return std::count_if(staged.begin(), std::ranges::upper_bound(staged, sequence, {}, &StagedFragment::sequence),
+                       [](const StagedFragment& fragment) { return fragment.fragment_index > 0; });
+}
+
 SessionTable::StagedPush SessionTable::find_largest_push() const {
   StagedPush result;
   for (const auto& [worker, session] : sessions_) {

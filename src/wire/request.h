@@ -19,13 +19,11 @@ namespace chainps {
 
 /// A push may be staged only if its sequence is at most this far beyond the commit that the range knows.
 inline constexpr uint64_t kMaxPendingPushes = 16;
-/// The limit on the distinct ids and values of one push.
-inline constexpr size_t kMaxPushBytes = 256 * kMiB;
-/// A client starts another request once one covers this many bytes of ids and values. A much larger request would
-/// occupy a link or an event loop for so long that a healthy server would be evicted.
+/// The limit on the distinct ids and float32 values of one push.
+inline constexpr size_t kMaxPushBytes = 2 * kGiB;
+/// No sender puts much more into one request, which would occupy a link or an event loop for so long that a healthy
+/// server would be evicted.
 inline constexpr size_t kTargetRequestBytes = 1 * kMiB;
-/// The same for narrow rows, whose cost depends on their number.
-inline constexpr size_t kTargetRequestRowCount = 16384;
 /// A server's limit on a request, and on the values of its reply.
 inline constexpr size_t kMaxRequestBytes = 4 * kMiB;
 

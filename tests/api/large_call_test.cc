@@ -11,9 +11,9 @@ class LargeCallTest : public ClusterTest {
     start_cluster({.server_count = 3, .spare_count = 1, .range_count = 1, .memory_limit_bytes = 6 * kGiB});
   }
 
-  void check_largest_push_and_pull(uint32_t dim) {
+  void check_push_and_pull(size_t byte_count, uint32_t dim) {
     const Table table = create_table("-large", dim);
-    const std::vector<uint64_t> ids = make_ids(kMaxPushBytes / (sizeof(uint64_t) + dim * sizeof(float)));
+    const std::vector<uint64_t> ids = make_ids(byte_count / (sizeof(uint64_t) + dim * sizeof(float)));
     const MapVersion version = wait_until_healthy().map.version;
     Client client = connect_client({.timeout = 5min});
     pull_rows(client, table, {0});  // Creates the table on the range.
@@ -27,10 +27,12 @@ class LargeCallTest : public ClusterTest {
   }
 };
 
-TEST_F(LargeCallTest, TheLargestPushOfNarrowRowsEvictsNobody) { check_largest_push_and_pull(1); }
-TEST_F(LargeCallTest, TheLargestPushOfWideRowsEvictsNobody) { check_largest_push_and_pull(kMaxDim); }
+TEST_F(LargeCallTest, ALargePushOfNarrowRowsEvictsNobody) { check_push_and_pull(256 * kMiB, 1); }
+TEST_F(LargeCallTest, ALargePushOfWideRowsEvictsNobody) { check_push_and_pull(256 * kMiB, kMaxDim); }
 
-// Needs about 20 GiB of memory. `./dev test large` runs it.
+// These need about 20 GiB of memory. `./dev test large` runs them.
+TEST_F(LargeCallTest, DISABLED_TheLargestPushEvictsNobody) { check_push_and_pull(kMaxPushBytes, 128); }
+
 TEST_F(LargeCallTest, DISABLED_ACopyOfMoreThan4GiBIsComplete) {
   constexpr uint32_t kWideDim = 1024;
   constexpr size_t kBatchCount = 34;  // Of 128 MiB each.

@@ -107,7 +107,14 @@ TEST_F(TableTest, PullsMoreThanTheLimitOfOneReply) {
   const Values rows = pull_rows(client_, table, ids);
   EXPECT_EQ(std::count(rows.begin(), rows.end() - kMaxDim, 0.0F), rows.size() - kMaxDim);
   EXPECT_EQ(std::count(rows.end() - kMaxDim, rows.end(), 1.0F), kMaxDim);
-  expect_error(kInvalidArgument, "the limit is 268435456", [&] { client_.push({{table, ids, rows}}); });
+}
+
+TEST_F(TableTest, RefusesAPushOfMoreThan2GiB) {
+  const Table table = create_table("/wide", kMaxDim);
+  const Ids ids = make_ids(8192);
+  const auto values = std::make_unique_for_overwrite<float[]>(ids.size() * kMaxDim);  // No page of it is touched.
+  expect_error(kInvalidArgument, "the limit is 2147483648",
+               [&] { client_.push({{table, ids, {values.get(), ids.size() * kMaxDim}}}); });
 }
 
 TEST_F(TableTest, RefusesInvalidArgumentsAndChangesNothing) {
