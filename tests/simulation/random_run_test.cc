@@ -40,6 +40,7 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "group_moved_from_sole_member",
                             "group_timed_out",
                             "grouped_replies",
+                            "head_continues_commit",
                             "head_retry",
                             "incomplete_snapshot",
                             "joiner_failure",
