@@ -43,10 +43,16 @@ void replace_entry(CheckpointCatalog& catalog, CatalogEntry entry) {
   catalog.checkpoints.push_back(std::move(entry));
 }
 
-void expire_predecessors(std::span<CatalogEntry> predecessors) {
-  size_t saved_count = 1;
-  for (CatalogEntry& entry : predecessors | std::views::reverse | std::views::filter(is_periodic)) {
-    if (!entry.is_saved() || ++saved_count > kRetainedCheckpointCount) entry = {entry.directory, kExpired};
+/// The last of `entries` has just been saved.
+void expire_predecessors(std::span<CatalogEntry> entries, std::span<const RetentionRule> retention) {
+  std::vector<int64_t> unix_times_s;
+  for (const CatalogEntry& entry : entries) {
+    if (is_periodic(entry) && entry.is_saved()) unix_times_s.push_back(entry.unix_time_s);
+  }
+  const std::vector<bool> is_retained = select_retained_checkpoints(unix_times_s, retention);
+  size_t saved_index = 0;
+  for (CatalogEntry& entry : entries | std::views::filter(is_periodic)) {
+    if (!entry.is_saved() || (!is_retained[saved_index++] && !entry.is_pinned)) entry = {entry.directory, kExpired};
   }
 }
 
@@ -109,7 +115,7 @@ void CheckpointCatalog::record_failure(const std::string& directory, const std::
 }
 
 Status CheckpointCatalog::record_saved(const std::string& directory, CheckpointOrigin origin, const Manifest& manifest,
-                                       bool is_shared) {
+                                       bool is_shared, std::span<const RetentionRule> retention) {
   CatalogEntry* old_entry = find_element(checkpoints, directory, &CatalogEntry::directory);
   if (old_entry != nullptr && old_entry->id == manifest.id) return {};
   // A periodic checkpoint that began later has been saved, and may have removed the files.
@@ -132,13 +138,23 @@ Status CheckpointCatalog::record_saved(const std::string& directory, CheckpointO
   if (!is_shared) entry.holders = list_writers(manifest);
   if (origin == CheckpointOrigin::kPeriodic) {
     *old_entry = std::move(entry);
-    expire_predecessors({checkpoints.data(), old_entry});
+    expire_predecessors({checkpoints.data(), old_entry + 1}, retention);
   } else {
     replace_entry(*this, std::move(entry));
   }
   latest_directory = directory;
   latest_unix_time_s = manifest.unix_time_s;
   limit_size();
+  return {};
+}
+
+Status CheckpointCatalog::record_pin(const std::string& directory, bool is_pinned) {
+  CatalogEntry* entry = find_element(checkpoints, directory, &CatalogEntry::directory);
+  if (entry == nullptr || !entry->is_saved()) {
+    return make_status(StatusCode::kNotFound, "the catalog has no checkpoint {:?}; see 'chainps checkpoints list'",
+                       directory);
+  }
+  entry->is_pinned = is_pinned;
   return {};
 }
 
@@ -163,7 +179,7 @@ void CheckpointCatalog::limit_size() {
     checkpoints.erase(std::ranges::find_if(checkpoints, is_unsaved));
   const auto has_holders = [](const CatalogEntry& entry) { return !entry.holders.empty(); };
   const auto may_drop = [&](const CatalogEntry& entry) {
-    return !is_periodic(entry) && entry.directory != latest_directory;
+    return !is_periodic(entry) && !entry.is_pinned && entry.directory != latest_directory;
   };
   while (get_encoded_size(*this) > kMaxCatalogBytes) {
     if (const auto entry = std::ranges::find_if(checkpoints, has_holders); entry != checkpoints.end()) {

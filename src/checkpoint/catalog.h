@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/retention.h"
 #include "checkpoint/manifest.h"
 
 // The list of a cluster's checkpoints, which the managers keep in one etcd record. Each change is an idempotent
@@ -36,6 +37,7 @@ struct CatalogEntry {
   MapVersion map_version{};
   /// The names of the servers that have files of it on their own disks, sorted. Empty with shared storage.
   std::vector<std::string> holders;
+  bool is_pinned = false;  // It does not expire.
 
   static constexpr std::array kEarlierFieldCounts = {2, 2, 2};
 
@@ -50,8 +52,6 @@ struct ServerRelease {
 
   bool operator==(const ServerRelease&) const = default;
 };
-
-inline constexpr size_t kRetainedCheckpointCount = 2;
 
 struct CheckpointCatalog {
   static constexpr const char* kKey = "checkpoints";
@@ -82,7 +82,9 @@ struct CheckpointCatalog {
   /// Adds a manual checkpoint, or ends a periodic one, which expires all earlier periodic ones but the retained.
   /// Returns kConflict, and changes nothing, if some range is only on servers that were released since it began.
   [[nodiscard]] Status record_saved(const std::string& directory, CheckpointOrigin origin, const Manifest& manifest,
-                                    bool is_shared);
+                                    bool is_shared, std::span<const RetentionRule> retention = {});
+  /// Returns kNotFound unless a saved checkpoint has `directory`.
+  [[nodiscard]] Status record_pin(const std::string& directory, bool is_pinned);
   /// `directory` is empty after the restore of an empty model.
   void record_restored(const std::string& directory, CheckpointId id, int64_t unix_time_s);
 
@@ -100,6 +102,7 @@ struct CatalogRequest {
   std::optional<Manifest> manifest;
   std::string directory;
   bool is_shared = false;
+  std::optional<bool> is_pinned;  // If set, pins or unpins the checkpoint in `directory`.
 };
 
 struct CatalogResponse {

@@ -61,6 +61,7 @@ std::string format_catalog_json(const CheckpointCatalog& catalog, const FileStat
     document.push_back({{"location", entry.directory},
                         {"origin", kCheckpointOriginNames.at(to_underlying(entry.origin))},
                         {"latest", entry.directory == catalog.latest_directory},
+                        {"pinned", entry.is_pinned},
                         {"id", describe_id(entry.id)},
                         {"parent", describe_id(entry.parent)},
                         {"unix_time_s", describe_number(entry.unix_time_s)},
@@ -74,20 +75,34 @@ std::string format_catalog_json(const CheckpointCatalog& catalog, const FileStat
 std::string format_catalog_text(const CheckpointCatalog& catalog, const FileStates& states) {
   std::vector<Row> rows = {{"TIME", "ORIGIN", "SIZE", "HOLDERS", "FILES", "LOCATION"}};
   for (const CatalogEntry& entry : catalog.list_saved()) {
-    rows.push_back({entry.unix_time_s != 0 ? format_unix_time(entry.unix_time_s) : "-",
-                    std::string(kCheckpointOriginNames.at(to_underlying(entry.origin))),
-                    entry.byte_count != 0 ? format_bytes(entry.byte_count) : "-",
-                    entry.holders.empty() ? "-" : fmt::to_string(entry.holders.size()),
-                    std::string(states.at(entry.directory)), entry.directory});
+    rows.push_back(
+        {entry.unix_time_s != 0 ? format_unix_time(entry.unix_time_s) : "-",
+         std::string(kCheckpointOriginNames.at(to_underlying(entry.origin))) + (entry.is_pinned ? ",pinned" : ""),
+         entry.byte_count != 0 ? format_bytes(entry.byte_count) : "-",
+         entry.holders.empty() ? "-" : fmt::to_string(entry.holders.size()), std::string(states.at(entry.directory)),
+         entry.directory});
   }
   if (rows.size() == 1) return "No checkpoint has been saved.\n";
   return fmt::format("Latest: {}\n{}", replace_control_characters(catalog.latest_directory), format_table(rows));
 }
 
+void add_pin_command(CLI::App& group, const std::string& name, const std::string& description, bool is_pinned) {
+  const auto directory = std::make_shared<std::string>();
+  const auto send_request = [directory, is_pinned](const ClusterArguments& arguments) {
+    const CatalogRequest request{.directory = (std::filesystem::absolute(*directory) / "").parent_path(),
+                                 .is_pinned = is_pinned};
+    call_manager<CatalogResponse>(ClusterFile::read(arguments.cluster_file), request, arguments.timeout);
+  };
+  add_cluster_command(group, name, description, send_request)
+      .add_option("checkpoint", *directory, "Its location, as 'checkpoints list' shows it")
+      ->type_name("DIR")
+      ->required();
+}
+
 }  // namespace
 
 void add_catalog_command(CLI::App& app) {
-  CLI::App& group = *app.add_subcommand("checkpoints", "Inspect the managers' catalog of checkpoints");
+  CLI::App& group = *app.add_subcommand("checkpoints", "List and pin the checkpoints in the managers' catalog");
   group.require_subcommand(1);
   const auto prints_json = std::make_shared<bool>();
   const auto list_checkpoints = [prints_json](const ClusterArguments& arguments) {
@@ -99,6 +114,8 @@ void add_catalog_command(CLI::App& app) {
   };
   add_cluster_command(group, "list", "List the saved checkpoints, oldest first", list_checkpoints)
       .add_flag("--json", *prints_json, "Print JSON, with the names of the holders");
+  add_pin_command(group, "pin", "Keep a periodic checkpoint from expiring", /*is_pinned=*/true);
+  add_pin_command(group, "unpin", "Let a pinned checkpoint expire", /*is_pinned=*/false);
 }
 
 }  // namespace chainps

@@ -1,5 +1,7 @@
 #include "cli/options.h"
 
+#include "base/retention.h"
+
 #include "membership/manager_settings.h"
 
 namespace chainps {
@@ -74,6 +76,23 @@ void add_encryption_option(CLI::App& command, Encryption& encryption) {
 void add_durability_option(CLI::App& command, Durability& durability) {
   add_mode_option(command, "--durability", durability, kDurabilityNames,
                   "With disk, acknowledged pushes survive a power loss of all machines (default: memory)");
+}
+
+void add_checkpoint_retention_option(CLI::App& command, std::vector<std::string>& rules) {
+  const auto set_rules = [&rules](const std::vector<std::string>& texts) {
+    try {
+      parse_retention_rules(texts);
+    } catch (const Error& error) {
+      throw CLI::ValidationError("--checkpoint-retention", error.what());
+    }
+    rules = texts;
+  };
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--checkpoint-retention", set_rules,
+          "Periodic checkpoints to keep besides the last two: 1h:24,1d:7 keeps 24 hourly and 7 daily ones")
+      ->type_name("RULE,...")
+      ->delimiter(',');
 }
 
 CLI::App& add_cluster_command(CLI::App& app, const std::string& name, const std::string& description,

@@ -23,6 +23,7 @@ void add_server_resource_options(CLI::App& command, uint32_t& thread_count, uint
 void add_disk_limit_option(CLI::App& command, uint64_t& disk_limit_bytes);
 void add_encryption_option(CLI::App& command, Encryption& encryption);
 void add_durability_option(CLI::App& command, Durability& durability);
+void add_checkpoint_retention_option(CLI::App& command, std::vector<std::string>& rules);
 
 struct ClusterArguments {
   std::string cluster_file;

@@ -148,6 +148,7 @@ void inherit_options(const CLI::App& command, UpArguments& arguments) {
     record->options.durability = cluster.durability;
     record->options.encryption = cluster.encryption;
     record->options.checkpoint_interval_s = cluster.checkpoint_interval_s;
+    record->options.checkpoint_retention = cluster.checkpoint_retention;
   }
   const auto inherit_option = [&](const char* name, auto LocalClusterOptions::* member) {
     if (command.count(name) == 0) arguments.options.*member = record->options.*member;
@@ -163,6 +164,7 @@ void inherit_options(const CLI::App& command, UpArguments& arguments) {
   inherit_option("--memory-limit", &LocalClusterOptions::memory_limit_bytes);
   inherit_option("--disk-limit", &LocalClusterOptions::disk_limit_bytes);
   inherit_option("--checkpoint-interval", &LocalClusterOptions::checkpoint_interval_s);
+  inherit_option("--checkpoint-retention", &LocalClusterOptions::checkpoint_retention);
 }
 
 void add_down_command(CLI::App& app) {
@@ -196,6 +198,7 @@ void add_up_commands(CLI::App& app) {
   up.add_option("--restore", options.restore_directory, "Replace the model by this checkpoint")->type_name("DIR");
   add_count_option(up, "--checkpoint-interval", options.checkpoint_interval_s, 0, UINT32_MAX,
                    "Seconds between periodic checkpoints; 0 disables them");
+  add_checkpoint_retention_option(up, options.checkpoint_retention);
   up.add_flag("--temporary", options.is_temporary, "Take no periodic checkpoint, and delete the model at the stop");
   up.add_flag("--allow-unsaved-model", options.allows_unsaved_model,
               "Do not keep a model from the servers' files on disk until a checkpoint has it");

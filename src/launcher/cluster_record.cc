@@ -27,8 +27,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, name, role, is_spare, address, met
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalClusterOptions, server_count, spare_count, range_count,
                                                 replica_count, shuffles_tokens, thread_count, memory_limit_bytes,
                                                 disk_limit_bytes, encryption, durability, server_cpus, server_arguments,
-                                                executable, is_temporary, checkpoint_interval_s, allows_unsaved_model,
-                                                is_detached, is_launcher_dedicated, failure_domain_count)
+                                                executable, is_temporary, checkpoint_interval_s, checkpoint_retention,
+                                                allows_unsaved_model, is_detached, is_launcher_dedicated,
+                                                failure_domain_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterRecord, format_version, options, phase, pending_checkpoint,
                                                 boot_id, directory_id, nodes, is_copy, has_recovery_backup)
 

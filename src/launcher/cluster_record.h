@@ -35,6 +35,7 @@ struct LocalClusterOptions {
   std::filesystem::path executable;           // The chainps binary. Empty: the running program.
   bool is_temporary = true;                   // The cluster takes no periodic checkpoint, and a stop discards it.
   uint32_t checkpoint_interval_s = ClusterFile{}.checkpoint_interval_s;
+  std::vector<std::string> checkpoint_retention;
   std::filesystem::path restore_directory;  // Of the checkpoint that replaces the model.
   bool allows_unsaved_model = false;        // Passed to the managers.
   bool is_detached = false;

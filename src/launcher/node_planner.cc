@@ -24,6 +24,7 @@ ClusterFile NodePlanner::plan_cluster(const fs::path& data_directory, ClusterRec
   cluster.shuffles_tokens = options.shuffles_tokens;
   cluster.min_failure_timeout_ms = options.min_failure_timeout_ms.value_or(cluster.min_failure_timeout_ms);
   cluster.checkpoint_interval_s = options.is_temporary ? 0 : options.checkpoint_interval_s;
+  cluster.checkpoint_retention = options.checkpoint_retention;
 
   reservations_.clear();
   const auto try_reserve = std::bind_front(&NodePlanner::try_reserve_address, this);

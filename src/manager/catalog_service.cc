@@ -54,12 +54,13 @@ void CatalogService::handle_frame(ConnectionId connection, Buffer frame) {
 }
 
 CatalogResponse CatalogService::answer_request(const CatalogRequest& request) try {
-  const auto add_checkpoint = [&](CheckpointCatalog& catalog) {
+  const auto apply_request = [&](CheckpointCatalog& catalog) {
+    if (request.is_pinned) throw_if_error(catalog.record_pin(request.directory, *request.is_pinned));
     if (!request.manifest) return;
     throw_if_error(
         catalog.record_saved(request.directory, CheckpointOrigin::kManual, *request.manifest, request.is_shared));
   };
-  return {.call_id = request.call_id, .catalog = store_.update_catalog(add_checkpoint)};
+  return {.call_id = request.call_id, .catalog = store_.update_catalog(apply_request)};
 } catch (const Error& error) {
   return {request.call_id, error.get_status()};
 }

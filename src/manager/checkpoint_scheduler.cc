@@ -69,8 +69,10 @@ Status complete_checkpoint(const ClusterFile& cluster, CatalogStore& store, cons
     status = error.get_status();
   }
   const bool is_shared = cluster.checkpoint_storage == CheckpointStorage::kShared;
+  const std::vector<RetentionRule> retention = parse_retention_rules(cluster.checkpoint_retention);
   const auto record_outcome = [&](CheckpointCatalog& catalog) {
-    if (manifest) status = catalog.record_saved(directory, CheckpointOrigin::kPeriodic, *manifest, is_shared);
+    if (manifest)
+      status = catalog.record_saved(directory, CheckpointOrigin::kPeriodic, *manifest, is_shared, retention);
     if (!status.is_ok()) catalog.record_failure(directory, stop_token.stop_requested() ? "" : status.message);
   };
   CheckpointCatalog catalog;

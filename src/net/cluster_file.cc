@@ -6,6 +6,7 @@
 #include <limits>
 #include <sstream>
 
+#include "base/retention.h"
 #include "net/address.h"
 #include "os/file.h"
 #include "os/path_checks.h"
@@ -81,6 +82,12 @@ ClusterFile ClusterFile::read(const Path& path) {
       reader.read_enum<CheckpointStorage>("checkpoint_storage", kCheckpointStorageNames, cluster.checkpoint_storage);
   cluster.checkpoint_interval_s =
       reader.read_integer("checkpoint_interval_s", 0, UINT32_MAX, cluster.checkpoint_interval_s);
+  cluster.checkpoint_retention = reader.read_strings("checkpoint_retention");
+  try {
+    parse_retention_rules(cluster.checkpoint_retention);
+  } catch (const Error& error) {
+    reader.reject_value("checkpoint_retention", error.what());
+  }
   for (const auto& [key, member] : kPathKeys) {
     const std::string value = reader.read_string(key, (cluster.*member).native());
     if (const Status status = validate_file_path(value); !status.is_ok()) reader.reject_value(key, status.message);
@@ -127,6 +134,7 @@ void ClusterFile::write(const Path& path) const {
   }
   for (const auto& [key, member] : kCountKeys) table.insert(key, this->*member);
   if (!etcd_user.empty()) table.insert("etcd_user", etcd_user);
+  if (!checkpoint_retention.empty()) table.insert("checkpoint_retention", make_array(checkpoint_retention));
   if (shuffles_tokens) table.insert("shuffle_tokens", true);
   if (min_failure_timeout_ms != kDefaultMinFailureTimeoutMs)
     table.insert("min_failure_timeout_ms", min_failure_timeout_ms);

@@ -49,6 +49,10 @@ struct ClusterFile {
   std::filesystem::path checkpoint_directory = "checkpoints";     // Of periodic checkpoints.
   CheckpointStorage checkpoint_storage = CheckpointStorage::kLocal;
   uint32_t checkpoint_interval_s = 600;  // 0: no periodic checkpoints.
+  /// Rules for parse_retention_rules(). They keep older checkpoints to roll back to. There is none by default, because
+  /// each checkpoint takes disk space that would otherwise admit rows. Set it for continuous training. See
+  /// journal/rollback.md.
+  std::vector<std::string> checkpoint_retention;
 
   /// The result has absolute paths. Throws an Error that names the file, the key and the value.
   static ClusterFile read(const std::filesystem::path& path);

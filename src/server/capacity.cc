@@ -35,11 +35,12 @@ double compute_disk_to_memory_ratio(const ClusterFile& cluster, dev_t device) {
   // With disk durability, a replica's file doubles before its next snapshot, and a recovery keeps the earlier files.
   const double ratio = cluster.durability == Durability::kDisk ? 5 : 2;
   if (!has_periodic_checkpoints_on(device, cluster)) return ratio;
+  const size_t retained_count = count_retained_checkpoints(parse_retention_rules(cluster.checkpoint_retention));
   // With memory durability a save needs its second copy only briefly, and the checkpoint in progress yields to it.
   // The half is for the twentieth of the disk that a checkpoint leaves free, and for the pushes during it.
   if (cluster.durability == Durability::kMemory && cluster.checkpoint_storage == CheckpointStorage::kLocal)
-    return ratio + kRetainedCheckpointCount + 0.5;
-  const uint64_t checkpoint_count = kRetainedCheckpointCount + 1;
+    return ratio + static_cast<double>(retained_count) + 0.5;
+  const uint64_t checkpoint_count = retained_count + 1;
   const uint64_t replicas_per_copy =
       cluster.checkpoint_storage == CheckpointStorage::kShared ? cluster.replica_count : 1;
   const uint64_t copy_count = (checkpoint_count + replicas_per_copy - 1) / replicas_per_copy;

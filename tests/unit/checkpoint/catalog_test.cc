@@ -45,6 +45,18 @@ TEST(CheckpointCatalog, RetainsTwoPeriodicCheckpointsAndAllOthers) {
   EXPECT_THAT(catalog.find_latest()->holders, ElementsAre("server-1", "server-2", "server-3"));
 }
 
+TEST(CheckpointCatalog, KeepsAPinnedCheckpointUntilItIsUnpinned) {
+  CheckpointCatalog catalog;
+  save_in_catalog(catalog, "/1", kPeriodic, 1);
+  EXPECT_TRUE(catalog.record_pin("/1", true).is_ok());
+  for (const uint64_t id : {2, 3, 4}) save_in_catalog(catalog, fmt::format("/{}", id), kPeriodic, id);
+  EXPECT_THAT(list_saved_directories(catalog), ElementsAre("/1", "/3", "/4"));
+  EXPECT_EQ(catalog.record_pin("/2", true).code, StatusCode::kNotFound);
+  EXPECT_TRUE(catalog.record_pin("/1", false).is_ok());
+  save_in_catalog(catalog, "/5", kPeriodic, 5);
+  EXPECT_THAT(list_saved_directories(catalog), ElementsAre("/4", "/5"));
+}
+
 TEST(CheckpointCatalog, NeverRemovesAnExpiredDirectoryThatIsUsedAgain) {
   CheckpointCatalog catalog;
   for (const uint64_t id : {1, 2, 3, 4}) save_in_catalog(catalog, fmt::format("/auto-{}", id), kPeriodic, id);
