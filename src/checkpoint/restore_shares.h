@@ -27,8 +27,9 @@ struct ShareRequest {
   uint64_t job_id = 0;
   std::string location;  // Empty if the caller only checks that the server runs.
   CheckpointId checkpoint{};
-  ClusterId target_cluster{};    // Receives the rows. With 0 they are only verified.
-  std::vector<PartIndex> share;  // Replaces the previous one, unless it is empty.
+  ClusterId target_cluster{};           // Receives the rows. With 0 they are only verified.
+  std::vector<PartIndex> share;         // Replaces the previous one, unless it is empty.
+  std::vector<TableId> skipped_tables;  // Their rows are not loaded.
 };
 
 struct ShareResponse {

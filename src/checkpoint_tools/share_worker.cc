@@ -149,7 +149,9 @@ class ShareWorker::Job {
       progress_time_ = loop.get_time();
     };
     CheckpointLoader loader(loop, cluster_.managers, map_, run_loop);
-    read_part(part, std::bind_front(&CheckpointLoader::load_records, &loader));
+    read_part(part, [&](const TableRecord& table, const auto&... records) {
+      if (!contains_value(request_.skipped_tables, table.id)) loader.load_records(table, records...);
+    });
     if (part == manifest_.ranges.size()) loader.load_sessions(manifest_);
     loader.flush_requests();
     if (part < manifest_.ranges.size()) write_log("loaded range {} of checkpoint {:?}", part, request_.location);

@@ -1,11 +1,16 @@
 #include <fmt/format.h>
 #include <memory>
+#include <ranges>
 
+#include "base/error.h"
+#include "base/retention.h"
 #include "checkpoint_tools/remote_files.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "client/blocking_calls.h"
 #include "manager/restore.h"
 #include "os/unix_time.h"
+#include "queue/queue_store.h"
 #include "safetensors/export.h"
 
 namespace chainps {
@@ -82,6 +87,44 @@ void add_restore_command(CLI::App& app) {
   add_checkpoint_argument(command, options->location);
 }
 
+/// `target` is a directory, or the minimum age of a checkpoint in the catalog.
+std::string find_rollback_location(const ClusterFile& cluster, const std::string& target, Duration timeout) {
+  const int64_t age_s = parse_duration_s(target);
+  if (age_s == 0) return target;
+  const int64_t unix_time_s = get_unix_time_s() - age_s;
+  std::vector<CatalogEntry> entries =
+      call_manager<CatalogResponse>(cluster, CatalogRequest{}, timeout).catalog.list_saved();
+  std::erase_if(entries,
+                [&](const CatalogEntry& entry) { return entry.unix_time_s == 0 || entry.unix_time_s > unix_time_s; });
+  if (entries.empty()) {
+    throw_error(StatusCode::kNotFound,
+                "no checkpoint is from {} or earlier; see 'chainps checkpoints list' and checkpoint_retention",
+                format_unix_time(unix_time_s));
+  }
+  return std::ranges::max(entries | std::views::reverse, {}, &CatalogEntry::unix_time_s).directory;
+}
+
+void add_rollback_command(CLI::App& app) {
+  const auto target = std::make_shared<std::string>();
+  const auto skips_data = std::make_shared<bool>();
+  const auto run_rollback = [target, skips_data](const ClusterArguments& arguments) {
+    const ClusterFile cluster = ClusterFile::read(arguments.cluster_file);
+    RestoreOptions options{
+        .location = find_rollback_location(cluster, *target, arguments.timeout),
+        .range_count = static_cast<uint32_t>(fetch_status(cluster, arguments.timeout).map.ranges.size()),
+        .timeout = arguments.timeout,
+        .report_progress = print_progress};
+    if (*skips_data) options.select_kept_tables = select_queue_tables;
+    print_checkpoint("Rolled back to", restore_checkpoint(cluster, options), options.location);
+  };
+  CLI::App& command = add_cluster_command(app, "rollback", "Undo the training since a checkpoint, without a restart",
+                                          run_rollback, kCheckpointTimeout);
+  command.add_option("--to", *target, "A checkpoint, or an age such as 30m for the latest that is at least as old")
+      ->type_name("DIR|DURATION")
+      ->required();
+  command.add_flag("--skip-data", *skips_data, "Keep the queues' positions, so the undone batches are not repeated");
+}
+
 void add_export_command(CLI::App& app) {
   const auto paths = std::make_shared<CheckpointPaths>();
   CLI::App& command = *app.add_subcommand("export", "Convert a checkpoint to a safetensors file");
@@ -98,6 +141,7 @@ void add_checkpoint_commands(CLI::App& app) {
   add_save_command(app);
   add_gather_command(app);
   add_restore_command(app);
+  add_rollback_command(app);
   add_export_command(app);
 }
 

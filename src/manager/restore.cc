@@ -112,6 +112,7 @@ Manifest restore_checkpoint(const ClusterFile& cluster, const RestoreOptions& op
   }
   RestoreFollower(cluster, restore.origin, options.timeout, options.report_progress)
       .wait_until_finished(restore.lacks_servers ? 24h : 0h);
+  if (!restore.temporary_checkpoint.empty()) remove_temporary_checkpoint(cluster, restore.temporary_checkpoint);
   return std::move(restore.manifest);
 }
 

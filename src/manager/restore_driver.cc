@@ -34,6 +34,21 @@ void record_restored_checkpoint(EtcdClient& etcd, const RestoreRequest& request)
   });
 }
 
+/// Has the servers load `source`, and adds the parts that are loaded to `update`, and any problem to `report`.
+void poll_source(ShareCoordinator& coordinator, const LoadSource& source, const std::vector<ServerInfo>& servers,
+                 const RestoreProgress& progress, RestoreProgress& update, RestoreStatus& report) {
+  for (const PartIndex part : progress.loaded_parts) {
+    if (part >= source.first_part) coordinator.record_finished_part({part - source.first_part});
+  }
+  coordinator.poll_servers(servers);
+  for (const PartIndex part : coordinator.get_finished_parts()) update.loaded_parts.push_back(source.first_part + part);
+  const std::vector<PartIndex>& unheld_parts = coordinator.get_plan().unheld_parts;
+  if (source.first_part == 0) report.unheld_parts = unheld_parts;  // Only those may be on the command's machine.
+  if (!report.problem.empty()) return;
+  report.problem =
+      unheld_parts.empty() ? coordinator.describe_load_error() : coordinator.describe_unheld_part(unheld_parts.front());
+}
+
 }  // namespace
 
 RestoreDriver::RestoreDriver(ClusterFile cluster, std::shared_ptr<EtcdGeneration> generation,
@@ -62,29 +77,26 @@ void RestoreDriver::drive_restore(const std::stop_token& stop_token) {
   store_tables(etcd_, request.tables);
   record_restored_checkpoint(etcd_, request);
 
-  std::optional<ShareCoordinator> coordinator;
+  std::map<PartIndex, ShareCoordinator> coordinators;  // By the first part of their sources.
   for (; status && sleep_unless_stopped(stop_token, kSharePollInterval); status = status_source_()) {
     const ClusterMap& map = status->map;
     const std::vector<ServerInfo> servers = status->list_reachable_servers();
     remove_ended_groups(request.awaited_groups, servers);
     RestoreProgress update{.restore_generation = origin.restore_generation,
                            .is_acknowledged = request.awaited_groups.empty()};
-    RestoreStatus report{.location = request.location, .part_count = request.part_count};
+    RestoreStatus report{.location = request.location, .part_count = request.count_all_parts()};
     if (map.ranges.empty()) {
       report.problem = fmt::format("it waits for {} servers to start", status->expected_server_count);
-    } else if (request.part_count > 0) {
-      if (!coordinator) coordinator.emplace(cluster_, request.make_load_job(map.cluster_id), request.part_count);
-      for (const PartIndex part : progress.loaded_parts) coordinator->record_finished_part({part});
-      coordinator->poll_servers(servers);
-      update.loaded_parts.assign(coordinator->get_finished_parts().begin(), coordinator->get_finished_parts().end());
-      report.unheld_parts = coordinator->get_plan().unheld_parts;
-      report.problem = report.unheld_parts.empty() ? coordinator->describe_load_error()
-                                                   : coordinator->describe_unheld_part(report.unheld_parts.front());
+    } else {
+      for (const LoadSource& source : request.list_sources(map.cluster_id)) {
+        const auto entry = coordinators.try_emplace(source.first_part, cluster_, source.job, source.part_count).first;
+        poll_source(entry->second, source, servers, progress, update, report);
+      }
     }
     progress = record_restore_progress(etcd_, update);
     report.loaded_part_count = progress.loaded_parts.size();
     if (std::ranges::any_of(map.ranges, &RangeConfig::is_lost)) return restart_restore(map, progress);
-    if (!map.ranges.empty() && report.loaded_part_count == request.part_count) {
+    if (!map.ranges.empty() && report.loaded_part_count == report.part_count) {
       if (progress.is_acknowledged) break;
       report.problem = fmt::format(
           "servers [{}] of the replaced cluster may still serve workers; start them on their data directories, or "

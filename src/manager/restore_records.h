@@ -8,6 +8,21 @@
 // The etcd records of a restore. The functions throw Error.
 namespace chainps {
 
+/// The tables that a rollback keeps. Their rows come from a checkpoint of the cluster that it replaces.
+struct KeptTables {
+  std::string location;
+  CheckpointId checkpoint{};
+  PartIndex range_count = 0;
+  std::vector<TableId> skipped_tables;  // All others of that checkpoint.
+};
+
+/// The parts of one checkpoint of a restore.
+struct LoadSource {
+  ShareRequest job;
+  PartIndex first_part = 0;  // Among those of all sources.
+  PartIndex part_count = 0;
+};
+
 /// Takes effect with the transaction that stores a map whose origin has this `id`.
 struct RestoreRequest {
   static constexpr const char* kKey = "restore-request";
@@ -19,11 +34,23 @@ struct RestoreRequest {
   PartIndex part_count = 0;
   std::vector<TableRecord> tables;
   std::vector<AwaitedGroup> awaited_groups;
+  std::vector<TableId> skipped_tables;  // Of the checkpoint at `location`.
+  std::optional<KeptTables> kept_tables;
 
   [[nodiscard]] ShareRequest make_load_job(ClusterId cluster) const {
-    return {
-        .job_id = to_underlying(cluster), .location = location, .checkpoint = checkpoint, .target_cluster = cluster};
+    return {to_underlying(cluster), location, checkpoint, cluster, {}, skipped_tables};
   }
+  [[nodiscard]] std::vector<LoadSource> list_sources(ClusterId cluster) const {
+    std::vector<LoadSource> sources;
+    if (part_count > 0) sources.push_back({make_load_job(cluster), 0, part_count});
+    if (const auto& kept = kept_tables) {  // The sessions, which are a checkpoint's last part, are not kept.
+      const ShareRequest job{~to_underlying(cluster), kept->location, kept->checkpoint, cluster, {},
+                             kept->skipped_tables};
+      sources.push_back({job, part_count, kept->range_count});
+    }
+    return sources;
+  }
+  [[nodiscard]] PartIndex count_all_parts() const { return part_count + (kept_tables ? kept_tables->range_count : 0); }
 };
 
 struct RestoreProgress {

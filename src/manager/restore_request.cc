@@ -5,8 +5,10 @@
 #include <thread>
 
 #include "base/containers.h"
+#include "base/log.h"
 #include "checkpoint/catalog.h"
 #include "checkpoint_tools/directory.h"
+#include "checkpoint_tools/remote_files.h"
 #include "checkpoint_tools/verification.h"
 #include "client/blocking_calls.h"
 #include "manager/etcd_records.h"
@@ -32,6 +34,12 @@ bool is_source_map_lost(const ClusterFile& cluster, const CheckpointSource& sour
 class RestoreSubmission {
  public:
   RestoreSubmission(const ClusterFile& cluster, const RestoreOptions& options) : cluster_(cluster), options_(options) {}
+  RestoreSubmission(const RestoreSubmission&) = delete;
+  RestoreSubmission& operator=(const RestoreSubmission&) = delete;
+  ~RestoreSubmission() {
+    if (request_.kept_tables && !may_be_submitted_)
+      remove_temporary_checkpoint(cluster_, request_.kept_tables->location);
+  }
 
   SubmittedRestore submit_restore() {
     is_offline_ = options_.is_offline || ((options_.verifies_only || options_.assumes_stopped) && !has_live_manager());
@@ -47,6 +55,7 @@ class RestoreSubmission {
       verify_checkpoint();
       check_catalog_entry(etcd);
     }
+    if (options_.select_kept_tables) save_kept_tables();
     request_.id = generate_random_id();
     find_live_servers();
     wait_for_requested_servers();
@@ -64,7 +73,8 @@ class RestoreSubmission {
       if (silent_names.empty()) {
         const ClusterMap map = plan_cluster(stored.map, is_in_place);
         if (try_replace_cluster(etcd, result.value, map, initial_restore_id))
-          return {manifest_, map.origin, !has_enough_servers(map)};
+          return {manifest_, map.origin, !has_enough_servers(map),
+                  request_.kept_tables.value_or(KeptTables{}).location};
         continue;
       }
       const std::string names =
@@ -110,6 +120,30 @@ class RestoreSubmission {
                 .tables = manifest_.tables};
     verifier_.emplace(cluster_, location, manifest_, [this] { return list_reachable_servers(); });
     row_counts_ = verifier_->verify_files();
+  }
+
+  void save_kept_tables() {
+    request_.skipped_tables = options_.select_kept_tables(request_.tables);
+    std::erase_if(request_.tables,
+                  [this](const TableRecord& table) { return contains_value(request_.skipped_tables, table.id); });
+    const std::filesystem::path location =
+        cluster_.checkpoint_directory / fmt::format("rollback-{:016x}", generate_random_id());
+    const Manifest current = write_checkpoint(cluster_, location, options_.timeout);
+    KeptTables& kept = request_.kept_tables.emplace(
+        KeptTables{std::filesystem::absolute(location), current.id, static_cast<PartIndex>(current.ranges.size())});
+    const std::vector<TableId> kept_ids = options_.select_kept_tables(current.tables);
+    for (const TableRecord& table : current.tables) {
+      if (!contains_value(kept_ids, table.id)) {
+        kept.skipped_tables.push_back(table.id);
+      } else if (const TableRecord* other = find_element(request_.tables, table.id, &TableRecord::id)) {
+        throw_error(StatusCode::kConflict,
+                    "{:?} cannot be kept, because the checkpoint is of another history, in which {:?} has its id. "
+                    "Nothing has been changed",
+                    table.spec.name, other->spec.name);
+      } else {
+        request_.tables.push_back(table);
+      }
+    }
   }
 
   /// The only reachable copy may be on a server that was down when its path was reused.
@@ -224,7 +258,9 @@ class RestoreSubmission {
     if (!try_store_request(etcd, previous_restore_id)) return false;
     if (verifier_) verifier_->check_files_exist();
     verifier_.reset();  // A retry must be quick, or the map might change again.
-    if (!replace_stored_cluster(etcd, stored_record, map, {})) return false;
+    may_be_submitted_ = true;
+    may_be_submitted_ = replace_stored_cluster(etcd, stored_record, map, {});
+    if (!may_be_submitted_) return false;
     try_store_request(etcd, request_.id);  // Another command may have overwritten it before the transaction.
     return true;
   }
@@ -253,6 +289,7 @@ class RestoreSubmission {
   const ClusterFile& cluster_;
   const RestoreOptions& options_;
   bool is_offline_ = false;
+  bool may_be_submitted_ = false;  // Remains true if the transaction throws.
   Manifest manifest_;
   std::optional<CheckpointVerifier> verifier_;
   std::vector<uint64_t> row_counts_;
@@ -262,6 +299,12 @@ class RestoreSubmission {
 };
 
 }  // namespace
+
+void remove_temporary_checkpoint(const ClusterFile& cluster, const std::string& location) try {
+  remove_checkpoints(cluster, {location});
+} catch (const std::exception& error) {
+  write_warning("cannot remove the temporary checkpoint {:?}: {}", location, error.what());
+}
 
 SubmittedRestore submit_restore(const ClusterFile& cluster, const RestoreOptions& options) {
   if (options.server_count != 0 && options.server_count < cluster.replica_count) {

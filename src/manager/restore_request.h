@@ -7,9 +7,13 @@ namespace chainps {
 
 struct SubmittedRestore {
   Manifest manifest;
-  ClusterOrigin origin;        // Of the new cluster.
-  bool lacks_servers = false;  // The new cluster waits for servers that do not run.
+  ClusterOrigin origin;              // Of the new cluster.
+  bool lacks_servers = false;        // The new cluster waits for servers that do not run.
+  std::string temporary_checkpoint;  // To remove once the restore has finished. May be empty.
 };
+
+/// Logs a failure, which only leaves files behind.
+void remove_temporary_checkpoint(const ClusterFile& cluster, const std::string& location);
 
 /// Implements request_restore().
 SubmittedRestore submit_restore(const ClusterFile& cluster, const RestoreOptions& options);

@@ -80,9 +80,8 @@ TableSpec make_queue_table_spec(std::string name, uint32_t dim) {
   return {.name = std::move(name), .dim = dim, .optimizer = Optimizer::make_sgd(0)};
 }
 
-std::string get_part_prefix(const Table& leases) {
-  return fmt::format("{}{}/", kPartPrefix, to_underlying(leases.get_handle()->record.id));
-}
+std::string get_part_prefix(TableId leases) { return fmt::format("{}{}/", kPartPrefix, to_underlying(leases)); }
+std::string get_part_prefix(const Table& leases) { return get_part_prefix(leases.get_handle()->record.id); }
 
 void validate_queue_options(const QueueOptions& options) {
   if (options.lease_timeout.count() <= 0 || options.lease_timeout > std::chrono::years(1)) {
@@ -121,6 +120,19 @@ int64_t get_unix_time_ms() {
   return std::chrono::duration_cast<std::chrono::milliseconds>(time).count();
 }
 
+std::vector<TableId> select_queue_tables(const std::vector<TableRecord>& tables) {
+  std::vector<TableId> ids;
+  for (const TableRecord& leases : tables) {
+    const std::string_view name = leases.spec.name;
+    if (!name.starts_with(kQueuePrefix) || name.substr(kQueuePrefix.size()).starts_with("chainps.job/")) continue;
+    const std::string prefix = get_part_prefix(leases.id);
+    for (const TableRecord& table : tables) {
+      if (table.id == leases.id || table.spec.name.starts_with(prefix)) ids.push_back(table.id);
+    }
+  }
+  return ids;
+}
+
 std::vector<float>& QueueWrite::add_row(const Table& table, WriteKind kind, uint64_t id) {
   Part& part = parts_.try_emplace(&table, Part{kind}).first->second;
   CHAINPS_CHECK(part.kind == kind);
@@ -136,9 +148,7 @@ void QueueWrite::assign_text(uint64_t first_id, std::string_view text) {
   }
 }
 
-void QueueWrite::delete_row(const Table& table, uint64_t id) {
-  append_record(Hint{}, table.get_spec().dim < 5 ? 5 : table.get_spec().dim, add_row(table, WriteKind::kAssign, id));
-}
+void QueueWrite::delete_row(const Table& table, uint64_t id) { add_row(table, WriteKind::kDelete, id); }
 
 void QueueWrite::add_shard(uint64_t index, std::string_view name, const Lease& lease) {
   append_record(lease, kLeaseDim, add_row(tables_.leases, WriteKind::kAssign, index));

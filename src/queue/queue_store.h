@@ -8,6 +8,7 @@
 
 #include "chainps/shard_queue.h"
 #include "queue/records.h"
+#include "wire/table_record.h"
 
 namespace chainps {
 
@@ -16,6 +17,9 @@ inline constexpr size_t kMaxShardErrorBytes = 8 * sizeof(TextChunk);
 inline constexpr uint64_t kShardsPerOutcomeRow = 256;
 
 int64_t get_unix_time_ms();
+
+/// Returns the tables of the queues that users have created. A job's own queue is part of the job's state.
+std::vector<TableId> select_queue_tables(const std::vector<TableRecord>& tables);
 
 struct QueueTables {
   Table leases;

@@ -16,7 +16,8 @@ namespace {
 
 /// The tables of python/chainps/torch/job_store.py refer to the workers' steps, which an export does not have.
 bool is_exported(const TableSpec& spec) {
-  return !spec.name.starts_with("chainps.job/") && !spec.name.starts_with("chainps.queue");
+  return !spec.name.starts_with("chainps.job/") && !spec.name.starts_with("chainps.queue") &&
+         !spec.name.starts_with("chainps.averaged/");
 }
 
 void read_all_rows(const CheckpointDirectory& checkpoint, const RecordSink& sink) {
