@@ -13,6 +13,7 @@ from chainps.errors import (
     NotFoundError,
     PushTimeoutError,
     ResourceExhaustedError,
+    RolledBackError,
     SupersededError,
     TimeoutError,
     UnauthenticatedError,
@@ -23,6 +24,7 @@ from chainps.future import Future
 from chainps.initializers import Constant, Initializer, Normal, Uniform, Zeros
 from chainps.local_cluster import LocalCluster
 from chainps.optimizers import SGD, Adagrad, Adam, Ftrl, Optimizer, RowWiseAdagrad
+from chainps.queue import Queue, QueueBatches, QueueProgress, ShardProgress
 from chainps.row_policy import RowPolicy
 from chainps.table import Table
 
@@ -49,9 +51,14 @@ __all__ = [
     "NotFoundError",
     "Optimizer",
     "PushTimeoutError",
+    "Queue",
+    "QueueBatches",
+    "QueueProgress",
     "ResourceExhaustedError",
+    "RolledBackError",
     "RowPolicy",
     "RowWiseAdagrad",
+    "ShardProgress",
     "SupersededError",
     "Table",
     "TimeoutError",

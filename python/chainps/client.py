@@ -27,10 +27,12 @@ from chainps._child_exit import register_child_exit_handler
 from chainps._command import run_command
 from chainps._interrupts import run_push
 from chainps._push_window import PushWindow
-from chainps.errors import ArgumentTypeError, ClosedError, ConflictError, Error, InvalidArgumentError
+from chainps._rollback import accept_rollback, get_session
+from chainps.errors import ArgumentTypeError, ClosedError, ConflictError, Error, InvalidArgumentError, NotFoundError
 from chainps.future import Future
 from chainps.initializers import Initializer, Zeros
 from chainps.optimizers import SGD, Optimizer, convert_optimizer
+from chainps.queue import Queue, ShardHolder, convert_lease_timeout
 from chainps.row_policy import RowPolicy, convert_row_policy
 from chainps.table import Ids, Output, Rows, Table
 
@@ -76,8 +78,8 @@ def connect(
     if worker_id == "":
         raise InvalidArgumentError("worker_id must not be empty; None selects an anonymous worker")
     max_pending_steps = convert_integer("max_pending_steps", max_pending_steps, maximum=2**32 - 1)
-    native = _native.Client.connect(
-        os.fsencode(check_type("cluster_file", cluster_file, str | os.PathLike, "a path")),
+    check_type("cluster_file", cluster_file, str | os.PathLike, "a path")
+    arguments = (
         "" if worker_id is None else convert_string("worker_id", worker_id),
         convert_timeout(_DEFAULT_TIMEOUT_S if timeout is None else timeout),
         convert_integer("max_pending_bytes", max_pending_bytes),
@@ -85,7 +87,9 @@ def connect(
         0 if threads is None else convert_integer("threads", threads, minimum=1, maximum=_native.MAX_THREAD_COUNT),
         max_pending_steps,
     )
-    client = Client(native, Path(cluster_file).absolute(), worker_id, timeout)
+    client = Client(
+        lambda path: _native.Client.connect(os.fsencode(path), *arguments), cluster_file, worker_id, timeout
+    )
     client._is_bfloat16, client.max_pending_steps = bfloat16, max_pending_steps
     return client
 
@@ -102,10 +106,15 @@ class Client:
     """
 
     def __init__(
-        self, native: _native.Client, cluster_file: Path, worker_id: str | None, timeout: float | None
+        self,
+        connect_session: Callable[[str | os.PathLike[str]], _native.Client],
+        cluster_file: str | os.PathLike[str],
+        worker_id: str | None,
+        timeout: float | None,
     ) -> None:
-        self._native = native
-        self.cluster_file = cluster_file
+        self._connect_session = connect_session
+        self._native = native = connect_session(cluster_file)
+        self.cluster_file = Path(cluster_file).absolute()
         self.worker_id = worker_id
         self.max_pending_steps = 0
         self._initial_step = native.get_last_step()
@@ -132,8 +141,15 @@ class Client:
             object, Callable[[], None]
         ] = {}  # By owner. Each raises if a saved state was modified.
         self._sync_handlers: list[Callable[[], None]] = []  # Each updates local copies after a sync.
+        self._close_handlers: list[Callable[[], None]] = []  # Each sends local training, unless the program has failed.
+        self._get_shard_holder: Callable[[], ShardHolder | None] = lambda: None  # Of the last iteration over a queue.
+        self._rollback_handlers: list[
+            Callable[[], None]
+        ] = []  # Each discards what it has derived from the undone rows.
+        self._tables = weakref.WeakSet[Table]()
+        self._queues = weakref.WeakSet[Queue]()
         self._deferred_write_lock = threading.RLock()
-        weakref.finalize(self, _close_abandoned_client, native)
+        self._finalizer = weakref.finalize(self, _close_abandoned_client, native)
         _live_clients.add(self)
         register_child_exit_handler(_flush_clients_at_child_exit)
 
@@ -218,6 +234,26 @@ class Client:
     def drop_table(self, name: str, *, timeout: float | None = None) -> None:
         """Deletes a table and its rows. After a timeout, call it again to finish."""
         self._native.drop_table(convert_string("name", name), convert_timeout(timeout))
+
+    def create_queue(self, name: str, *, lease_timeout_s: float = 30.0, max_attempt_count: int = 5) -> Queue:
+        """Creates a shard queue, or returns the existing one. Raises ConflictError if its settings differ.
+
+        Args:
+            lease_timeout_s: Another worker may take over a shard whose holder has neither pushed nor begun a batch for
+                this long.
+            max_attempt_count: A shard fails after this many attempts without progress between them.
+        """
+        attempt_count = convert_integer("max_attempt_count", max_attempt_count, minimum=1, maximum=2**32 - 1)
+        settings = convert_lease_timeout(lease_timeout_s), attempt_count
+        return Queue(self, name, _native.ShardQueue.create(get_session(self), convert_string("name", name), *settings))
+
+    def get_queue(self, name: str) -> Queue:
+        """Raises NotFoundError if there is none."""
+        return Queue(self, name, _native.ShardQueue.open(get_session(self), convert_string("name", name)))
+
+    def drop_queue(self, name: str) -> None:
+        """Deletes a queue with its positions."""
+        _native.ShardQueue.drop(get_session(self), convert_string("name", name))
 
     def pull(self, ids: Mapping[Table, Ids], *, out: Outputs = None, timeout: float | None = None) -> dict[Table, Rows]:
         """Reads rows of several tables in one round trip. They reflect every push acknowledged to this worker.
@@ -328,6 +364,17 @@ class Client:
         self._native.forget_timed_out_pushes()
         self._interrupted_edits.clear()
 
+    def accept_rollback(self) -> None:
+        """After RolledBackError, continues with the restored model. Without a rollback, it does nothing.
+
+        It waits for the restore to finish. Tables, queues and modules stay valid if the checkpoint has them. Pending
+        pushes and prefetches are discarded, and `last_step` is that of the checkpoint. A job must be resumed again.
+        """
+        with self._deferred_write_lock:
+            if self._auxiliary_client is not None:
+                self._auxiliary_client.accept_rollback()
+            accept_rollback(self)
+
     def save_checkpoint(self, directory: str | os.PathLike[str]) -> None:
         """Runs `chainps checkpoint`, and returns when the checkpoint is synced. Other workers keep training.
 
@@ -350,6 +397,9 @@ class Client:
             with contextlib.suppress(ClosedError):  # At exit, the finalizers may precede the program's handler.
                 timeout = self._run_deferred_writes(timeout)
             if not is_failure:
+                with contextlib.suppress(ClosedError, NotFoundError):
+                    while self._close_handlers:
+                        self._close_handlers.pop()()
                 self._check_states()
                 if self._close_errors:
                     raise self._close_errors.popitem()[1]
@@ -363,6 +413,22 @@ class Client:
         session._native.set_min_default_step(FIRST_AUXILIARY_STEP)
         session._is_auxiliary = True
         return session
+
+    def _follow_session(self, old_session: _native.Client, session: _native.Client) -> None:
+        """Call it once `session` has replaced that of the cluster before a rollback."""
+        self._finalizer.detach()
+        self._finalizer = weakref.finalize(self, _close_abandoned_client, session)
+        for native in [old_session, *(client._native for client in self._job_sessions.values())]:
+            with contextlib.suppress(Error):
+                native.close(_FINALIZER_TIMEOUT_S)
+        self._job_sessions.clear()
+        if self._is_auxiliary:
+            session.set_min_default_step(FIRST_AUXILIARY_STEP)
+        self._initial_step, self._last_step_error = session.get_last_step(), None
+        self._own_workers.add(session.get_worker_hash())
+        self._update_count += 1
+        for handler in self._rollback_handlers:
+            handler()
 
     def _get_auxiliary_client(self) -> "Client":
         with self._deferred_write_lock:
@@ -420,7 +486,13 @@ class Client:
                 self._auxiliary_client.flush()
             return convert_timeout(None)
 
+    def _release_shards(self) -> None:
+        if (holder := self._get_shard_holder()) is not None:
+            holder.release_shards()
+
     def _end_deferred_writes(self) -> None:
+        self._release_shards()
+        self._close_handlers.clear()
         self._sync_handlers.clear()
         self._setups.clear()
         self._state_checks.clear()

@@ -49,6 +49,10 @@ class WrongClusterError(Error):
     """The cluster was replaced or restored. Connect again."""
 
 
+class RolledBackError(WrongClusterError):
+    """A rollback or restore has replaced the model. `Client.accept_rollback` continues with the restored one."""
+
+
 class UnauthenticatedError(Error):
     """The cluster has another secret or protocol version."""
 
@@ -85,7 +89,7 @@ _ERROR_CLASSES: dict[str, type[Error]] = {
     "RESOURCE_EXHAUSTED": ResourceExhaustedError,
     "TIMEOUT": TimeoutError,
     "SUPERSEDED": SupersededError,
-    "WRONG_CLUSTER": WrongClusterError,
+    "WRONG_CLUSTER": RolledBackError,
     "UNAUTHENTICATED": UnauthenticatedError,
     "DATA_LOSS": DataLossError,
     "CLOSED": ClosedError,

@@ -47,6 +47,7 @@ class Table:
         spec = native.get_spec()
         self._native = native
         self.client = client
+        client._tables.add(self)
         self.name = spec.name
         self.dim = spec.dim
         self.lr = shorten_float(spec.optimizer.learning_rate)

@@ -17,6 +17,7 @@
 #include "net/openssl_setup.h"
 #include "os/resources.h"
 #include "rows/row_initializer.h"
+#include "shard_queue.h"
 
 namespace chainps {
 namespace {
@@ -29,7 +30,7 @@ using Array = py::array_t<Element, py::array::c_style>;
 using Values = py::array;
 using Pulls = std::vector<std::tuple<Table, Array<uint64_t>, Values>>;
 /// The learning rate of a part of a push, or its kind.
-using PushSetting = std::variant<std::monostate, WriteKind, float>;
+using PushSetting = std::variant<std::monostate, WriteKind, float, GuardedAssignment>;
 using Pushes = std::vector<std::tuple<Table, Array<uint64_t>, Values, PushSetting>>;
 using WithoutGil = py::call_guard<GilRelease>;
 
@@ -122,6 +123,10 @@ std::vector<TablePush> convert_pushes(const Pushes& pushes) {
     }
     if (const auto* learning_rate = std::get_if<float>(&setting)) push.learning_rate = *learning_rate;
     if (const auto* kind = std::get_if<WriteKind>(&setting)) push.kind = *kind;
+    if (const auto* assignment = std::get_if<GuardedAssignment>(&setting)) {
+      push.kind = WriteKind::kAssign;
+      push.guard = assignment->guard;
+    }
   }
   return result;
 }
@@ -381,4 +386,5 @@ PYBIND11_MODULE(_native, module) {
   chainps::bind_errors(module);
   chainps::bind_tables(module);
   chainps::bind_client(module);
+  chainps::bind_shard_queue(module);
 }

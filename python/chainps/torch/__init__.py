@@ -6,6 +6,7 @@ if torch.__version__ < "2.3":
     raise ImportError(f"chainps.torch requires PyTorch 2.3 or later, got {torch.__version__}")
 
 from chainps.torch import distributed, local_optimizers  # noqa: F401 (they register hooks with PyTorch)
+from chainps.torch.averaged_dense import AveragedDense
 from chainps.torch.bag_collection import EmbeddingBagCollection
 from chainps.torch.collection import EmbeddingCollection
 from chainps.torch.dense import Dense
@@ -17,6 +18,7 @@ from chainps.torch.optimizer import Optimizer
 from chainps.torch.parameter import ServerParameter
 
 __all__ = [
+    "AveragedDense",
     "Dense",
     "Embedding",
     "EmbeddingBag",

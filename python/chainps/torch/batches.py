@@ -1,6 +1,6 @@
 """Divides a dataset into numbered batches that do not depend on the number of ranks."""
 
-from collections.abc import Callable, Iterable, Iterator, Sized
+from collections.abc import Iterable, Sized
 from typing import Any
 
 import numpy as np
@@ -28,7 +28,8 @@ class EpochBatches:
         ):
             raise ArgumentTypeError(
                 f"dataset must have a length and be indexable, like a list, a range or a map-style Dataset, got "
-                f"{type(dataset).__name__}; instead of a DataLoader, pass its dataset and its keyword arguments"
+                f"{type(dataset).__name__}; instead of a DataLoader, pass its dataset and its keyword arguments, "
+                "and for a stream a chainps.Queue, or a loader with state_dict() and load_state_dict()"
             )
         for option in ("sampler", "batch_sampler", "in_order"):
             if option in loader_options:
@@ -60,13 +61,3 @@ class EpochBatches:
             return DataLoader(self._dataset, batch_size=None, sampler=sampler, **self._loader_options)
         batch_sampler = (list(map(int, order[index * size : (index + 1) * size])) for index in batch_indices)
         return DataLoader(self._dataset, batch_sampler=batch_sampler, **self._loader_options)
-
-
-def prefetch_batches(batches: Iterable[Any], prefetch: Callable[[Any], object]) -> Iterator[Any]:
-    """Yields each batch after `prefetch` has received it and its successor."""
-    previous: list[Any] = []
-    for batch in batches:
-        prefetch(batch)
-        yield from previous
-        previous = [batch]
-    yield from previous

@@ -11,19 +11,22 @@ import torch
 from torch import distributed
 
 from chainps._arguments import check_type, convert_integer, convert_string
+from chainps._loop_tracker import track_calling_loop
 from chainps._push_window import STEPS_PER_BATCH, STEPS_PER_PUSH, AppliedOffsets, ProgressRecorder, PushWindow
+from chainps._shard_cursor import prefetch_batches
 from chainps._write_buffer import STATE_KINDS, BufferedWrite, buffer_writes
 from chainps.client import Client
 from chainps.errors import ConflictError, Error, InvalidArgumentError, UnsupportedOperationError
-from chainps.torch.batches import EpochBatches, prefetch_batches
+from chainps.torch.averaged_dense import AveragedDense
+from chainps.torch.batches import EpochBatches
 from chainps.torch.job_gate import Gate, JobStatus, get_gate, is_buffering
 from chainps.torch.job_gradients import watch_remaining_gradients
 from chainps.torch.job_objects import JobObjects
 from chainps.torch.job_ranks import Ranks
 from chainps.torch.job_record import Schedule, Slot, find_applied_offsets
 from chainps.torch.job_store import JOB_PREFIX, JobStore, make_progress_assignment, record_load
+from chainps.torch.job_stream import ReadShard, Stream, open_stream
 from chainps.torch.load_policy import is_keeping_rows
-from chainps.torch.loop_tracker import track_calling_loop
 from chainps.torch.padding import mask_gradients
 from chainps.torch.parameter import ServerParameter, list_live_parameters, select_server_parameters
 from chainps.torch.ranks import find_wrapper_group
@@ -66,7 +69,8 @@ class Job:
     Attributes:
         is_new: Whether the servers had no saved state of this job.
         epoch: The epoch in progress.
-        batch_index: The index of the current batch among those of all ranks in its epoch.
+        batch_index: The index of the current batch among those of all ranks in its epoch, or in its shard.
+        shard_name: In a stream, the shard of the current batch, unless that is padding.
         is_repeat: Whether the servers already have pushes of the current batch, which are therefore skipped.
         is_padding: Whether this rank has no batch of its own in this iteration, and so computes another's.
         is_step_due: Whether the current batch is the last of its `accumulation_steps`.
@@ -88,13 +92,19 @@ class Job:
         client._native.flush(None)  # An earlier attempt with this client may have a push in flight.
         client.forget_timed_out_pushes()
         self._objects = JobObjects(objects, self._ranks, restore_hyperparameters)
+        for key, value in self._objects.by_key.items():
+            if isinstance(value, torch.nn.Module) and any(isinstance(m, AveragedDense) for m in value.modules()):
+                raise UnsupportedOperationError(
+                    f"objects[{key!r}] has an AveragedDense, which a restart would train on some batches twice; make "
+                    "it a local module, or use queue.iterate_batches() without a job"
+                )
         if client._get_abandoned_window() is not None:
             client._run_deferred_writes()  # That batch's last writes belong to the progress that is read below.
             client._unfinished_window = None
         client._assign_without_step([])  # Raises in a superseded worker, before that fences its successor's saves.
         workers = self._ranks.gather_values((client.worker_id, client._initial_step, client._native.get_worker_hash()))
         self._worker_ids = [str(worker_id) for worker_id, _, _ in workers]
-        if len(set(self._worker_ids)) < len(workers):
+        if len(set(self._ranks.gather_values((client.worker_id, getattr(client, "local_rank", 0))))) < len(workers):
             raise InvalidArgumentError(f"each rank must have its own worker_id, got {self._worker_ids!r:.200}")
         self.name = self._worker_ids[0] if name is None else convert_string("name", name)
         self._has_default_name = name is None
@@ -122,6 +132,8 @@ class Job:
         self.epoch = self._first_epoch = record.epoch
         self.batch_index = record.next_batch_index * record.batching.get("accumulation_steps", 1)
         self.is_repeat, self.is_padding, self.is_step_due = False, False, True
+        self.shard_name: str | None = None
+        self._save_loader: Callable[[], None] | None = None  # Set during the epoch of a stateful loader.
         self._ranks.gather_results(self._check_tables)
         self._objects.resume_states(record, state, self.name)
         record.object_tables = sorted({*record.object_tables, *self._list_object_tables()})
@@ -134,6 +146,7 @@ class Job:
     def iterate_batches(
         self,
         dataset: Any,
+        read_shard: ReadShard | None = None,
         *,
         epoch: int = 0,
         batch_size: int | None = None,
@@ -150,7 +163,9 @@ class Job:
 
         Args:
             dataset: A sequence or map-style `Dataset` that is equal on all ranks. Its items are samples, or without
-                `batch_size` whole batches.
+                `batch_size` whole batches. Or a stream: a `chainps.Queue`, or this rank's own loader of batches, with
+                `state_dict()` and `load_state_dict()`.
+            read_shard: For a queue, as in `Queue.iterate_batches`.
             epoch: Increases from call to call. An epoch before `self.epoch` is complete, and yields nothing.
             shuffle: Permutes the items by a function of `seed` and `epoch`.
             prefetch: Receives each batch one iteration early, for example to call `EmbeddingCollection.prefetch`.
@@ -160,14 +175,20 @@ class Job:
         epoch = convert_integer("epoch", epoch)
         if self._previous_epoch is not None and epoch <= self._previous_epoch:
             raise InvalidArgumentError(f"epoch must exceed {self._previous_epoch}, that of the last call, got {epoch}")
-        batches = EpochBatches(dataset, epoch, batch_size, shuffle, seed, accumulation_steps, loader_options)
-        if epoch == self.epoch and self._record.schedules and batches.describe_batching() != self._record.batching:
+        options = {"batch_size": batch_size, "shuffle": shuffle, "accumulation_steps": accumulation_steps != 1}
+        options = {name: value for name, value in options.items() if value} | loader_options
+        batches = open_stream(self, dataset, read_shard, prefetch, epoch, options) or EpochBatches(
+            dataset, epoch, batch_size, shuffle, seed, accumulation_steps, loader_options
+        )
+        is_begun = epoch == self.epoch and bool(self._record.schedules)
+        is_ended = self._record.is_epoch_closed and "stateful_loader_count" in self._record.batching
+        if is_begun and not is_ended and batches.describe_batching() != self._record.batching:
             raise ConflictError(
                 f"job {self.name!r} began epoch {epoch} with {self._record.batching}, got "
                 f"{batches.describe_batching()}; finish the epoch with the same batches, or pass a higher epoch"
             )
         self._previous_epoch = epoch
-        return self._run_epoch(epoch, batches, prefetch)
+        return batches.run_epoch(epoch) if isinstance(batches, Stream) else self._run_epoch(epoch, batches, prefetch)
 
     def run_once(self, key: str, function: Callable[[], object]) -> bool:
         """Calls `function` unless the job has saved a call with `key`, and returns whether it did. All ranks call it.
@@ -204,6 +225,8 @@ class Job:
             record.position_key, record.is_epoch_closed = key, record.is_epoch_closed or record.has_remaining_batches()
         for schedule in record.schedules:
             schedule.loaded_tables = sorted({*schedule.loaded_tables, *loaded_tables})
+        if self._save_loader is not None:
+            self._save_loader()
         self._save_objects(writes)
         self._client.sync()
         self._is_committing = False
@@ -310,7 +333,7 @@ class Job:
         self._is_before_position = not reaches_position
         self._update_gate()
 
-    def _begin_epoch(self, epoch: int, batches: EpochBatches) -> bool:
+    def _begin_epoch(self, epoch: int, batches: EpochBatches | Stream) -> bool:
         """Returns whether batches remain. It runs at the first request, as all epochs' iterators may exist at once."""
         record = self._record
         description = {"epoch": epoch, "batch_count": batches.batch_count} | batches.describe_batching()
@@ -339,7 +362,7 @@ class Job:
         self._is_before_position = False
         if not is_begun:
             self._objects.record_changes(record, is_epoch_start=True)
-            self.epoch, self._earlier_schedules = epoch, []
+            self.epoch, self._earlier_schedules, self._save_loader = epoch, [], None
             self._record = dataclasses.replace(
                 record, epoch=epoch, next_batch_index=0, load_end_index=0, batching=batches.describe_batching()
             )
@@ -356,7 +379,8 @@ class Job:
         if epoch >= record.epoch:
             self._objects.check_arguments()
         if self._is_before_position and epoch > record.epoch and record.has_remaining_batches():
-            has_later_batches = bool(self._select_schedules(record.next_batch_index))
+            is_stream = "batch_size" not in record.batching and bool(record.shard_positions)
+            has_later_batches = is_stream or bool(self._select_schedules(record.next_batch_index))
             has_local_layers = any(map(_has_local_parameters, self._objects.by_key.values()))
             if has_later_batches and has_local_layers and not is_keeping_rows():
                 raise ConflictError(
@@ -437,12 +461,15 @@ class Job:
                     "reading ahead"
                 )
             self._has_finished_unit, iteration_count = True, iteration_count + 1
-            parameters = [p for p in self._list_parameters() if p.has_new_gradient and p.gradient_job_name == self.name]
-            watch_remaining_gradients(parameters, self._objects.by_key.values(), self.batch_index)
+            self._watch_gradients()
             if slot.group.stop == batches.unit_count or iteration_count % self._save_interval == 0:
                 remaining_boundaries = [slot.group.stop, *(index for index in boundaries if index > slot.group.stop)]
                 base_step = self._save_position(remaining_boundaries, batches.unit_size).base_step
                 step_shift = base_step - slot.base_step - STEPS_PER_BATCH
+
+    def _watch_gradients(self) -> None:
+        parameters = [p for p in self._list_parameters() if p.has_new_gradient and p.gradient_job_name == self.name]
+        watch_remaining_gradients(parameters, self._objects.by_key.values(), self.batch_index)
 
     def _is_untrained(self) -> bool:
         """A job is not new if its first start has saved, and was then refused."""
@@ -467,27 +494,47 @@ class Job:
             if group is not None and parameter.table.name in common_names:
                 parameter.share_writes(group)
 
-    @contextlib.contextmanager
-    def _open_window(self, slot: Slot, base_step: int, is_in_loop: Callable[[], bool] | None) -> Iterator[PushWindow]:
-        client, thread_id = self._client, threading.get_ident()
-        offsets = find_applied_offsets(self._earlier_schedules, slot.unit_index, slot.slot_index)
-        self.batch_index, self.is_padding, self.is_repeat = slot.batch_index, slot.is_padding, offsets.default > 0
-        window = client._push_window = client._unfinished_window = PushWindow(
+    def _open_window(
+        self, slot: Slot, base_step: int, is_in_loop: Callable[[], bool] | None
+    ) -> contextlib.AbstractContextManager[PushWindow]:
+        self.batch_index, self.is_padding, self.shard_name = slot.batch_index, slot.is_padding, None
+        return self._enter_window(
             self._recorder,
+            base_step,
+            is_in_loop,
+            find_applied_offsets(self._earlier_schedules, slot.unit_index, slot.slot_index),
+            find_applied_offsets(self._earlier_schedules, slot.group.start, slot.slot_index),
+            has_applied_load=slot.group.start < self._record.load_end_index,
+        )
+
+    @contextlib.contextmanager
+    def _enter_window(
+        self,
+        recorder: ProgressRecorder,
+        base_step: int,
+        is_in_loop: Callable[[], bool] | None,
+        offsets: AppliedOffsets,
+        first_rank_offsets: AppliedOffsets,
+        *,
+        has_applied_load: bool,
+    ) -> Iterator[PushWindow]:
+        client, thread_id, self.is_repeat = self._client, threading.get_ident(), offsets.default > 0
+        window = client._push_window = client._unfinished_window = PushWindow(
+            recorder,
             base_step,
             self.name,
             is_in_loop,
             client._get_push_window(),
-            slot.is_padding,
-            AppliedOffsets(STEPS_PER_BATCH, {}) if slot.is_padding else offsets,
-            find_applied_offsets(self._earlier_schedules, slot.group.start, slot.slot_index),
+            self.is_padding,
+            AppliedOffsets(STEPS_PER_BATCH, {}) if self.is_padding else offsets,
+            first_rank_offsets,
             functools.partial(_check_push, self._gate, self.name, thread_id),
-            slot.group.start < self._record.load_end_index,
+            has_applied_load,
         )
-        if self.is_repeat and not slot.is_padding:
+        if self.is_repeat and not self.is_padding:
             client._mark_repeating_thread()
         try:
-            with mask_gradients(client, self._objects.by_key.values()) if slot.is_padding else contextlib.nullcontext():
+            with mask_gradients(client, self._objects.by_key.values()) if self.is_padding else contextlib.nullcontext():
                 yield window
             client._unfinished_window = window.outer_window
         except GeneratorExit:

@@ -27,13 +27,16 @@ class Gate:
     job: JobStatus | None = None  # The one that the client has last resumed or advanced.
     buffered_loads: set[str] | None = None  # During `run_once`: the tables that it has loaded.
     commit_checks: list[Callable[[], None]] = dataclasses.field(default_factory=list)  # Each may refuse those loads.
-    rollback_count: int = 0  # Of the calls of `run_once` that have discarded their writes.
+    rollback_count: int = 0  # Of the calls of `run_once` that have discarded their writes, and of rollbacks.
     write_without_job: str | None = None  # Describes the first.
     loads_without_job: set[str] = dataclasses.field(default_factory=set)
     # By table id, the names of the table and of the job after whose loop it was loaded: by this process, and by an
     # earlier one only. The job's saved objects do not fit those rows.
     final_loads: dict[int, tuple[str, str]] = dataclasses.field(default_factory=dict)
     earlier_loads: dict[int, tuple[str, str]] = dataclasses.field(default_factory=dict)
+
+    def discard_prefetches(self) -> None:
+        self.rollback_count += 1
 
     def replace_loads(self, job_name: str, earlier_tables: dict[int, str]) -> None:
         """Call it when the job has loaded its objects, with the tables that were loaded after their save."""
@@ -73,7 +76,10 @@ _gates: weakref.WeakKeyDictionary[Client, Gate] = weakref.WeakKeyDictionary()
 
 
 def get_gate(client: Client) -> Gate:
-    return _gates.get(client) or _gates.setdefault(client, Gate())
+    if (gate := _gates.get(client)) is None:
+        gate = _gates.setdefault(client, Gate())
+        client._rollback_handlers.append(gate.discard_prefetches)
+    return gate
 
 
 def is_buffering(client: Client) -> bool:

@@ -53,7 +53,7 @@ def check_gradient(parameter: torch.Tensor) -> None:
         owner = repr(parameter.table.name) if isinstance(parameter, ServerParameter) else "a local parameter"
         raise UnsupportedOperationError(
             f"the gradient of {owner} includes batch {remainder.batch_index}; pass accumulation_steps, and step if "
-            "job.is_step_due"
+            "job.is_step_due. In a stream, let each batch be a list of the micro-batches of one step"
         )
 
 

@@ -107,6 +107,9 @@ class JobRecord:
     is_epoch_closed: bool = False  # Whether `run_once` has followed a `break`.
     staging_table: str = ""  # Holds the writes of the last `run_once`, until they are applied.
     staged_writes: list[tuple[str, int, str, int]] = dataclasses.field(default_factory=list)  # See JobStore.
+    # By the id of a queue, the number of batches of each unfinished shard that the state has trained on. See Stream.
+    shard_positions: dict[str, dict[str, int]] = dataclasses.field(default_factory=dict)
+    loader_states: list[str] = dataclasses.field(default_factory=list)  # By rank. See LoaderStream.
     changed_entries: list[str] | None = None  # This and the following fields belong to JobObjects.
     start_checksums: list[int] = dataclasses.field(default_factory=list)
     first_checksums: list[int] = dataclasses.field(default_factory=list)

@@ -1,0 +1,153 @@
+"""Continues a client in the cluster that a rollback or restore has put in the place of its own."""
+
+import os
+from collections.abc import Callable, Sequence
+from typing import TYPE_CHECKING, Any, cast
+
+from chainps import _native
+from chainps._arguments import convert_timeout
+from chainps.errors import NotFoundError, RolledBackError, TimeoutError, WrongClusterError
+
+if TYPE_CHECKING:
+    from chainps.client import Client
+
+_PUSH_METHODS = frozenset(["push", "push_async", "assign", "assign_optimizer_state", "assign_without_step"])
+
+
+def get_session(client: "Client") -> _native.Client:
+    """Returns the native client, without the wrapper of a queue's iterator."""
+    native: object = client._native
+    return native.session if isinstance(native, _FollowingSession) else client._native
+
+
+def accept_rollback(client: "Client") -> None:
+    old_session = get_session(client)
+    try:
+        old_session.list_tables(convert_timeout(None))
+        return
+    except RolledBackError:
+        pass
+    session, replaced_cluster_ids = _open_successor_session(client)
+    if any(table._native.get_cluster_id() not in replaced_cluster_ids for table in list(client._tables)):
+        session.close(None)
+        raise WrongClusterError("the cluster was replaced by an unrelated one, and not rolled back; connect again")
+    tables = {table.get_id(): table for table in session.list_tables(None)}
+    native: object = client._native
+    if isinstance(native, _FollowingSession):
+        native.session, native.tables = session, tables
+    else:
+        client._native = session
+    # The handle of a table that the checkpoint lacks keeps the old cluster's id, so each use of it is refused.
+    for table in list(client._tables):
+        successor = tables.get(table._native.get_id())
+        if successor is not None and successor.get_spec().name == table.name:
+            table._native = successor
+        else:
+            client._tables.discard(table)
+    for queue in list(client._queues):
+        try:
+            queue._native = _native.ShardQueue.open(session, queue.name)
+        except NotFoundError:
+            client._queues.discard(queue)
+    client._follow_session(old_session, session)
+
+
+def _open_successor_session(client: "Client") -> tuple[_native.Client, list[int]]:
+    """Waits for as long as the restore lasts, which depends on the size of the model."""
+    while True:
+        replaced_cluster_ids, is_restoring = _native.read_cluster_history(
+            os.fsencode(client.cluster_file), client._timeout
+        )
+        try:
+            session = client._connect_session(client.cluster_file)
+        except TimeoutError:
+            if not is_restoring:
+                raise
+        else:
+            later_ids, _ = _native.read_cluster_history(os.fsencode(client.cluster_file), client._timeout)
+            return session, replaced_cluster_ids + later_ids
+
+
+class RollbackFollower:
+    """Accepts rollbacks on behalf of a queue's iterator, also in the calls that the body of its loop makes.
+
+    Invariant: nothing that was computed from the undone rows reaches the servers. After a rollback, pulls return the
+    restored rows, and all pushes are skipped until the iterator takes its next batch from the restored position.
+    """
+
+    def __init__(self, client: "Client") -> None:
+        self.is_batch_void = False
+        self.is_active: Callable[[], bool] = lambda: True  # False once the program has left the loop.
+        self._client = client
+        self._wrapped_clients: list[Client] = []
+
+    def begin_batch(self) -> None:
+        self.is_batch_void = False
+        for client in (self._client, self._client._auxiliary_client):
+            if client is not None and client not in self._wrapped_clients:
+                client._native = cast(_native.Client, _FollowingSession(self, client._native))
+                self._wrapped_clients.append(client)
+
+    def close(self) -> None:
+        self.is_active = lambda: False
+        while self._wrapped_clients:
+            client = self._wrapped_clients.pop()
+            client._native = get_session(client)
+
+    def follow_rollback(self) -> None:
+        self.is_batch_void = True
+        self._client.accept_rollback()
+
+
+class _FollowingSession:
+    """A native client that repeats a call in the successor of its cluster."""
+
+    def __init__(self, follower: RollbackFollower, session: _native.Client) -> None:
+        self.session, self.follower = session, follower
+        self.tables: dict[int, _native.Table] = {}  # By id, since the last rollback.
+
+    def __getattr__(self, name: str) -> Any:
+        def call_method(*arguments: Any) -> Any:
+            while True:
+                try:
+                    return self._call_method(name, arguments)
+                except RolledBackError:
+                    if not self.follower.is_active():
+                        raise
+                    self.follower.follow_rollback()
+
+        vars(self)[name] = call_method
+        return call_method
+
+    def _call_method(self, name: str, arguments: tuple[Any, ...]) -> Any:
+        if self.follower.is_batch_void and self.follower.is_active():
+            if name == "push_pull":
+                name, arguments = "pull", (arguments[1], arguments[3])
+            elif name in _PUSH_METHODS:
+                return self.session.pull_async([]) if name == "push_async" else None
+            if name.startswith("pull"):
+                arguments = (self.replace_tables(arguments[0]), *arguments[1:])
+        result = getattr(self.session, name)(*arguments)
+        if name.endswith("_async"):
+            return _FollowingFuture(self, result, arguments[0] if name == "pull_async" else [])
+        return result
+
+    def replace_tables(self, pulls: Sequence[Any]) -> list[Any]:
+        return [(self.tables.get(table.get_id(), table), *rest) for table, *rest in pulls]
+
+
+class _FollowingFuture:
+    def __init__(self, session: _FollowingSession, future: _native.Future, pulls: Sequence[Any]) -> None:
+        self._session, self._future, self._pulls = session, future, pulls
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._future, name)
+
+    def wait(self, timeout: float | None) -> None:
+        try:
+            self._future.wait(timeout)
+        except RolledBackError:
+            if not self._session.follower.is_active():
+                raise
+            self._session.follower.follow_rollback()
+            self._session.pull(self._pulls, timeout)

@@ -1,0 +1,89 @@
+"""Reads the batches of one leased shard."""
+
+import functools
+from collections.abc import Callable, Generator, Iterable, Iterator
+from typing import Any
+
+from chainps import _native
+from chainps._push_window import STEPS_PER_BATCH, AppliedOffsets, ProgressRecorder
+
+
+def decode_shard_name(name: bytes) -> str:
+    return name.decode(errors="surrogateescape")
+
+
+class ShardCursor:
+    """The caller increments `batch_index` when it has trained on a batch.
+
+    Attributes:
+        is_open: False once the shard is exhausted or its lease has ended.
+        recorder: For the `PushWindow` of each batch.
+    """
+
+    def __init__(
+        self,
+        client: _native.Client,
+        lease: _native.ShardLease,
+        start_index: int,
+        read_shard: Callable[[str, int], Iterable[Any]],
+        prefetch: Callable[[Any], object] | None,
+    ) -> None:
+        self.name = decode_shard_name(lease.get_name())
+        self.batch_index = start_index
+        self.is_open, self.is_exhausted = True, False
+        self.recorder = ProgressRecorder(client, functools.partial(_make_position_part, lease))
+        self._lease = lease
+        self._error = ""
+        self._batches = _read_batches(functools.partial(read_shard, self.name, start_index), prefetch)
+
+    def read_batch(self) -> Any:
+        """Returns None if there is no batch at present, or if this call closes the cursor."""
+        if self.renew_lease():
+            try:
+                return next(self._batches)
+            except StopIteration:
+                self.is_exhausted = True
+            except Exception as error:
+                self._error = f"{type(error).__name__}: {error}"
+                raise
+        self.is_open = False
+        self._batches.close()
+        return None
+
+    def renew_lease(self) -> bool:
+        return self._lease.begin_batch(self.batch_index)
+
+    def get_base_step(self) -> int:
+        return self.batch_index * STEPS_PER_BATCH
+
+    def get_applied_offsets(self) -> AppliedOffsets:
+        return AppliedOffsets(min(self._lease.get_applied_offset(self.batch_index), STEPS_PER_BATCH), {})
+
+    def complete(self) -> bool:
+        """Returns whether the shard is now completed. It is not if the lease has ended."""
+        return self.is_exhausted and self._lease.complete()
+
+    def release(self) -> None:
+        self.is_open = False
+        self._lease.release(self._error.encode(errors="replace"))
+
+
+def _make_position_part(lease: _native.ShardLease, job_step: int, _load_job_step: int) -> "_native.Push":
+    return lease.make_position_part(*divmod(job_step, STEPS_PER_BATCH))
+
+
+def _read_batches(
+    open_shard: Callable[[], Iterable[Any]], prefetch: Callable[[Any], object] | None
+) -> Generator[Any, None, None]:
+    yield from open_shard() if prefetch is None else prefetch_batches(open_shard(), prefetch)
+
+
+def prefetch_batches(batches: Iterable[Any], prefetch: Callable[[Any], object]) -> Iterator[Any]:
+    """Yields each batch after `prefetch` has received it and its successor. None, for no data yet, is passed on."""
+    previous: list[Any] = []
+    for batch in batches:
+        if batch is not None:
+            prefetch(batch)
+        yield from previous
+        previous = [batch]
+    yield from previous

@@ -1,0 +1,328 @@
+"""Feeds a job from a shard queue or a stateful loader.
+
+The queue stores which pushes are applied, and the job's record how far the saved objects have trained on each shard.
+Invariant: a shard is completed only once a save has all its batches, so a restart can read every batch that the
+objects lack. A stateful loader is a shard of the job's own queue, which only its rank takes.
+"""
+
+import base64
+import contextlib
+import time
+from collections.abc import Callable, Iterable, Iterator
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+import torch
+
+from chainps import _native
+from chainps import queue as queue_module
+from chainps._arguments import check_type
+from chainps._loop_tracker import track_calling_loop
+from chainps._push_window import STEPS_PER_BATCH, AppliedOffsets, ProgressRecorder
+from chainps._shard_cursor import ShardCursor, decode_shard_name
+from chainps.client import Client
+from chainps.errors import InvalidArgumentError, SupersededError, UnsupportedOperationError
+from chainps.queue import Queue, ShardHolder
+from chainps.torch.job_gradients import watch_remaining_gradients
+from chainps.torch.job_state import decode_state, encode_state
+from chainps.torch.job_store import JOB_PREFIX
+from chainps.torch.parameter import list_live_parameters
+
+if TYPE_CHECKING:
+    from chainps.torch.job import Job
+
+ReadShard = Callable[[str, int], Iterable[Any]]
+
+_ALL_APPLIED = AppliedOffsets(STEPS_PER_BATCH, {})
+_MIN_IDLE_DELAY_S = 0.005
+
+
+def _is_stateful_loader(dataset: object) -> bool:
+    has_state = hasattr(dataset, "state_dict") and hasattr(dataset, "load_state_dict")
+    is_map_style = hasattr(dataset, "__getitem__") and not isinstance(dataset, torch.utils.data.IterableDataset)
+    return has_state and isinstance(dataset, Iterable) and not is_map_style
+
+
+def open_stream(
+    job: "Job",
+    source: Any,
+    read_shard: ReadShard | None,
+    prefetch: Callable[[Any], object] | None,
+    epoch: int,
+    dataset_options: dict[str, Any],
+) -> "Stream | None":
+    """Returns None for a map-style dataset. `dataset_options` has the arguments that only such a dataset takes."""
+    is_queue = isinstance(source, Queue)
+    if is_queue != (read_shard is not None):
+        raise InvalidArgumentError(
+            f"read_shard must be passed with a chainps.Queue, and only then, got {read_shard} and {source!r:.80}"
+        )
+    if not is_queue and not _is_stateful_loader(source):
+        return None
+    if names := [*dataset_options, *(["prefetch"] if prefetch and not is_queue else [])]:
+        raise InvalidArgumentError(
+            f"{names[0]} must be omitted, because {'read_shard' if is_queue else 'the loader'} forms the batches; to "
+            "accumulate gradients, let each batch be a list of micro-batches"
+        )
+    if read_shard is None:
+        return LoaderStream(job, source, epoch)
+    if source.client is not job._client:
+        raise InvalidArgumentError(f"{source} must belong to the job's client; call its get_queue({source.name!r})")
+    return Stream(job, source, check_type("read_shard", read_shard, Callable, "a function"), prefetch)
+
+
+class _RankStatus(NamedTuple):
+    """What a rank tells the others before each iteration."""
+
+    applied_offset: int | None  # Of its batch, if it has one.
+    needs_shard: bool  # It has none, and the queue may have one for it.
+    has_open_shard: bool
+    has_exhausted_shard: bool
+    is_finished: bool
+    has_padding: bool
+    positions: dict[str, int | None]  # The changes of the record's. None stands for a completed shard.
+
+
+class Stream:
+    """One call of `Job.iterate_batches`. To the job it is an epoch of unknown length, whose units are iterations."""
+
+    batch_count = unit_count = 2**63
+
+    def __init__(self, job: "Job", queue: Queue, read_shard: ReadShard, prefetch: Callable[[Any], object] | None):
+        self._job, self._queue, self._read_shard, self._prefetch = job, queue, read_shard, prefetch
+        self._cursor: ShardCursor | None = None
+        self._batch: Any = None
+        self._padding: Any = None
+        self._positions: dict[str, int] = {}
+        self._position_changes: dict[str, int | None] = {}
+        self._next_poll_time = 0.0
+        self._is_finished = False
+
+    def describe_batching(self) -> dict[str, Any]:
+        return {"queue": self._queue.name, "queue_id": self._queue._native.get_id()}
+
+    def run_epoch(self, epoch: int) -> Iterator[Any]:
+        job = self._job
+        self._holder = ShardHolder(job._client)
+        try:
+            is_restart = job._is_before_position and epoch == job._record.epoch
+            has_batches = job._begin_epoch(epoch, self)
+            if is_restart and job._record.batching == self.describe_batching():
+                self._restore_source()
+            if has_batches:
+                job._ranks.gather_results(self._check_wrapping)
+                self._take_over_shards()
+                job._share_writes()
+                yield from self._run_iterations(epoch)
+        finally:
+            job._client._unfinished_window = None  # No write may join a batch once its lease is released.
+            self._holder.release_shards()
+
+    def _run_iterations(self, epoch: int) -> Iterator[Any]:
+        job = self._job
+        iteration_index = saved_index = job._record.next_batch_index
+        self._save_position(iteration_index)
+        while True:
+            statuses = self._read_batches()
+            if any(status.applied_offset is not None for status in statuses):
+                with self._open_window(statuses, track_calling_loop()) as window:
+                    yield self._padding
+                    job._check_current_epoch(epoch)
+                    self._holder.check_active()
+                    window.is_in_loop = None
+                    job._client._run_deferred_writes()  # Writes to a Dense belong to this batch.
+                self._finish_batch()
+                iteration_index += 1
+                if iteration_index - saved_index < job._save_interval:
+                    continue
+            elif all(status.is_finished and not status.has_open_shard for status in statuses):
+                self._save_position(iteration_index, is_final=True)
+                return
+            elif iteration_index == saved_index and not any(status.has_exhausted_shard for status in statuses):
+                time.sleep(_MIN_IDLE_DELAY_S)
+                continue
+            self._save_position(saved_index := iteration_index)
+
+    def _check_wrapping(self) -> None:
+        if len(self._job._worker_ids) > 1 and (names := self._job._list_gathered_tables()):
+            raise UnsupportedOperationError(
+                f"DistributedDataParallel wraps the tables {names!r:.200}, so rank 0 would push the batches of other "
+                "ranks without their positions; in a stream, wrap only the local layers"
+            )
+
+    def _restore_source(self) -> None:
+        """A queue needs nothing: `read_shard` receives the saved index."""
+
+    def _take_over_shards(self) -> None:
+        record, key = self._job._record, str(self._queue._native.get_id())
+
+        def list_positions() -> dict[str, int]:
+            self._queue._native.revoke_leases(record.worker_hashes)
+            shards, saved_positions = self._queue.get_progress().shards, record.shard_positions.get(key)
+            if saved_positions is None:  # Other workers have trained on those batches.
+                return {shard.name: shard.batch_index for shard in shards}
+            return {shard.name: saved_positions.get(shard.name, 0) for shard in shards}
+
+        self._positions = record.shard_positions[key] = self._job._ranks.broadcast_result(list_positions)
+
+    def _read_batches(self) -> list[_RankStatus]:
+        """Gives each rank a batch if it can. A shard changes its rank only after all have learned its position."""
+        for cursor in self._holder.cursors:
+            if cursor.is_exhausted:
+                cursor.renew_lease()
+        statuses = self._gather_statuses(self._read_batch)
+        while any(status.needs_shard for status in statuses):
+            statuses = self._gather_statuses(self._open_shard)
+        if not all(status.has_padding for status in statuses) and any(status.has_padding for status in statuses):
+            batches = self._job._ranks.gather_values(self._padding)
+            if self._padding is None:
+                self._padding = next(batch for batch in batches if batch is not None)
+        return statuses
+
+    def _gather_statuses(self, action: Callable[[], None]) -> list[_RankStatus]:
+        def run_action() -> _RankStatus:
+            action()
+            changes, self._position_changes = self._position_changes, {}
+            return _RankStatus(
+                None if self._cursor is None or self._batch is None else self._cursor.get_applied_offsets().default,
+                self._needs_shard(),
+                self._cursor is not None,
+                any(cursor.is_exhausted for cursor in self._holder.cursors),
+                self._is_finished,
+                self._padding is not None,
+                changes,
+            )
+
+        statuses = self._job._ranks.gather_results(run_action)
+        for status in statuses:
+            for name, batch_index in status.positions.items():
+                if batch_index is None:
+                    self._positions.pop(name, None)
+                else:
+                    self._positions[name] = batch_index
+        return statuses
+
+    def _needs_shard(self) -> bool:
+        return self._cursor is None and not self._is_finished and time.monotonic() >= self._next_poll_time
+
+    def _read_batch(self) -> None:
+        if (cursor := self._cursor) is None:
+            return
+        self._batch = cursor.read_batch()
+        if self._batch is not None:
+            self._padding = self._batch
+        if not cursor.is_open:
+            self._cursor = None
+            if not cursor.is_exhausted:
+                self._holder.cursors.remove(cursor)
+
+    def _open_shard(self) -> None:
+        if self._needs_shard() and (lease := self._acquire_lease()) is not None:
+            start_index = self._positions.get(decode_shard_name(lease.get_name()), 0)
+            self._cursor = ShardCursor(self._job._client._native, lease, start_index, self._read_shard, self._prefetch)
+            self._holder.cursors.append(self._cursor)
+            self._read_batch()
+
+    def _acquire_lease(self) -> _native.ShardLease | None:
+        acquisition = self._queue._native.try_acquire_shard(self._job._record.worker_hashes)
+        self._is_finished, self._next_poll_time = acquisition.is_finished, time.monotonic() + acquisition.retry_delay_s
+        return acquisition.lease
+
+    def _open_window(
+        self, statuses: list[_RankStatus], is_in_loop: Callable[[], bool] | None
+    ) -> contextlib.AbstractContextManager[Any]:
+        job, cursor = self._job, None if self._batch is None else self._cursor
+        first_offset = statuses[0].applied_offset
+        job.batch_index, job.shard_name = (0, None) if cursor is None else (cursor.batch_index, cursor.name)
+        job.is_padding, job.is_step_due, job._objects.has_unsaved_batches = cursor is None, True, True
+        return job._enter_window(
+            ProgressRecorder(job._client._native, _refuse_position) if cursor is None else cursor.recorder,
+            0 if cursor is None else cursor.get_base_step(),
+            is_in_loop,
+            AppliedOffsets(0, {}) if cursor is None else cursor.get_applied_offsets(),
+            _ALL_APPLIED if first_offset is None else AppliedOffsets(first_offset, {}),
+            has_applied_load=False,
+        )
+
+    def _finish_batch(self) -> None:
+        self._job._watch_gradients()
+        if self._cursor is not None and self._batch is not None:
+            self._cursor.batch_index += 1
+            self._position_changes[self._cursor.name] = self._cursor.batch_index
+        self._batch = None
+
+    def _save_position(self, iteration_index: int, *, is_final: bool = False) -> None:
+        job = self._job
+        self._gather_statuses(lambda: None)
+        self._save_source()
+        job._record.is_epoch_closed = is_final
+        job._save_position([iteration_index, iteration_index + 1], 1)
+        for cursor in [cursor for cursor in self._holder.cursors if cursor.is_exhausted]:
+            if cursor.complete():
+                self._position_changes[cursor.name] = None
+            self._holder.cursors.remove(cursor)
+            self._next_poll_time = 0.0
+
+    def _save_source(self) -> None:
+        """A queue needs nothing beside the positions."""
+
+
+class LoaderStream(Stream):
+    """Each rank iterates over its own loader, whose state is saved with the job."""
+
+    def __init__(self, job: "Job", loader: Any, epoch: int) -> None:
+        queue = job._client.create_queue(f"{JOB_PREFIX}{job._table.get_id()}", max_attempt_count=2**32 - 1)
+        super().__init__(job, queue, lambda *_: loader, None)
+        self._loader = loader
+        self._shard_names = [f"{epoch}/{rank}" for rank in range(len(job._worker_ids))]
+        self._is_exhausted = False  # As of the last save, after which the loader would begin again.
+
+    def describe_batching(self) -> dict[str, Any]:
+        return {"stateful_loader_count": len(self._shard_names)}
+
+    def _restore_source(self) -> None:
+        if states := self._job._record.loader_states:
+            state = decode_state(base64.b64decode(states[self._job._ranks.rank]))
+            self._is_exhausted = state["is_exhausted"]
+            self._loader.load_state_dict(state["loader"])
+
+    def _take_over_shards(self) -> None:
+        self._job._save_loader = self._save_source
+        self._job._ranks.broadcast_result(lambda: self._queue.add_shards(self._shard_names))
+        saved_positions = self._job._record.shard_positions.get("loaders", {})
+        self._positions = {name: saved_positions.get(name, 0) for name in self._shard_names}
+        self._job._record.shard_positions["loaders"] = self._positions
+
+    def _acquire_lease(self) -> _native.ShardLease | None:
+        self._is_finished = True  # With this rank's only shard, whose batches come first.
+        lease = self._queue._native.take_shard(self._shard_names[self._job._ranks.rank])
+        if lease is not None and self._is_exhausted:
+            lease.complete()
+            return None
+        return lease
+
+    def _read_batch(self) -> None:
+        cursor = self._cursor
+        super()._read_batch()
+        if cursor is not None and not cursor.is_open and not cursor.is_exhausted:
+            raise SupersededError(f"another process has taken over the loader of job {self._job.name!r}")
+        self._is_exhausted |= cursor is not None and cursor.is_exhausted
+
+    def _save_source(self) -> None:
+        def encode_loader() -> str:
+            state = {"is_exhausted": self._is_exhausted, "loader": self._loader.state_dict()}
+            return base64.b64encode(encode_state(state)).decode()
+
+        self._job._record.loader_states = self._job._ranks.gather_results(encode_loader)
+
+
+def _refuse_position(_job_step: int, _load_job_step: int) -> "_native.Push":
+    raise AssertionError("the pushes of padding are skipped")
+
+
+def _watch_queue_gradients(client: Client, queue_name: str, batch_index: int) -> None:
+    parameters = [p for p in list_live_parameters() if p.has_new_gradient and p.gradient_job_name == queue_name]
+    watch_remaining_gradients([p for p in parameters if p.table.client is client], [], batch_index)
+
+
+queue_module.batch_end_handlers.append(_watch_queue_gradients)
+queue_module.helper_thread_tests.append(lambda: torch._C._current_graph_task_id() != -1)

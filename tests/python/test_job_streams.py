@@ -1,0 +1,152 @@
+"""Jobs that read a shard queue or a stateful loader. Each batch adds 1 to its weight in the rows and in the tower."""
+
+import pytest
+import torch
+from job_support import crash_if, open_attempt, read_counts
+from test_job_ranks import BATCH_COUNT, AccumulatingModel, connect_rank, get_group
+from test_torch_distributed import run_ranks as run_ranks
+from torch.nn.parallel import DistributedDataParallel
+
+import chainps
+from chainps.torch import Optimizer, resume
+
+SHARDS = {"a": [0, 1, 2, 3, 4], "b": [5], "empty": [], "c": [6, 7, 8], "d": [9, 10]}
+
+
+def read_shard(name, start_index):
+    return SHARDS[name][start_index:]
+
+
+def create_queue(client, name):
+    queue = client.create_queue(name, lease_timeout_s=3600)
+    queue.add_shards(SHARDS)
+    queue.seal()
+    return queue
+
+
+class StatefulLoader:
+    """Like torchdata's StatefulDataLoader, it continues from a loaded state, and begins again after its end."""
+
+    def __init__(self, batches):
+        self.batches, self.index = list(batches), 0
+
+    def __iter__(self):
+        while self.index < len(self.batches):
+            self.index += 1
+            yield self.batches[self.index - 1]
+        self.index = 0
+
+    def state_dict(self):
+        return {"index": self.index}
+
+    def load_state_dict(self, state):
+        self.index = state["index"]
+
+
+def train_batch(model, optimizers, batch, rank_count=1):
+    model(torch.tensor([batch])).mul(-rank_count).sum().backward()  # DDP divides by rank_count.
+    for optimizer in optimizers:
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def train_stream(anonymous_client, rank, name, kind, rank_count, stop_iteration):
+    group = get_group(rank_count)
+    if rank >= rank_count:
+        return None
+    with connect_rank(anonymous_client, rank, name) as client:
+        model = AccumulatingModel(client, name)
+        weight, model.tower = model.tower.weight, DistributedDataParallel(model.tower, process_group=group)
+        optimizers = [Optimizer(model), torch.optim.SGD([weight], 1)]
+        job = resume(client, {"model": model}, process_group=group, save_interval=3)
+        if kind == "queue":
+            batches = job.iterate_batches(create_queue(client, name), read_shard)
+        else:
+            batches = job.iterate_batches(StatefulLoader([range(3), range(3, BATCH_COUNT)][rank]))
+        for iteration, batch in enumerate(batches):
+            train_batch(model, optimizers, batch, rank_count)
+            if iteration == stop_iteration:
+                break
+        return weight.flatten().tolist()
+
+
+@pytest.mark.parametrize(
+    ("kind", "attempts"),
+    [
+        ("queue", [(2, 1), (2, 4), (2, None)]),
+        ("queue", [(2, 4), (1, 4), (2, None), (1, None)]),
+        ("loader", [(2, 1), (2, 4), (2, 3), (2, None), (2, None)]),
+    ],
+    ids=str,
+)
+def test_ranks_train_rows_and_tower_on_each_batch_once(run_ranks, cluster, name, kind, attempts):
+    for rank_count, stop_iteration in attempts:
+        tower_weights = run_ranks(train_stream, name, kind, rank_count, stop_iteration)[0]
+    assert tower_weights == [1] * BATCH_COUNT
+    assert read_counts(cluster, name, BATCH_COUNT) == [1] * BATCH_COUNT
+
+
+def start_job(client, name):
+    model = AccumulatingModel(client, name)
+    optimizers = [Optimizer(model), torch.optim.SGD(model.tower.parameters(), 1)]
+    return model, optimizers, resume(client, {"model": model}, save_interval=4)
+
+
+def test_a_restart_takes_the_shards_of_a_superseded_process_at_once(cluster, name):
+    with open_attempt(cluster, name) as old_client:
+        model, optimizers, job = start_job(old_client, name)
+        old_batches = job.iterate_batches(create_queue(old_client, name), read_shard)
+        for _ in range(7):
+            train_batch(model, optimizers, next(old_batches))
+        with cluster.connect(name) as client:
+            model, optimizers, job = start_job(client, name)
+            repeats = []
+            for batch in job.iterate_batches(queue := client.get_queue(name), read_shard):
+                repeats += [batch] * job.is_repeat
+                train_batch(model, optimizers, batch)
+            assert queue.get_progress().is_finished
+        crash_if(True)
+    assert sorted(repeats) == [4, 5, 6]
+    assert model.tower.weight.flatten().tolist() == read_counts(cluster, name, BATCH_COUNT) == [1] * BATCH_COUNT
+
+
+def test_a_loader_resumes_across_epochs_and_run_once(cluster, name):
+    for crash_position in [(0, 9), (1, 0), (1, 6), None]:
+        with open_attempt(cluster, name) as client:
+            model, optimizers, job = start_job(client, name)
+            loader = StatefulLoader(range(BATCH_COUNT))
+            for epoch in range(job.epoch, 2):
+                for batch in job.iterate_batches(loader, epoch=epoch):
+                    train_batch(model, optimizers, batch)
+                    crash_if((epoch, batch) == crash_position)
+                job.run_once(f"double {epoch}", lambda model=model: [p.data.mul_(2) for p in model.parameters()])
+    assert model.tower.weight.flatten().tolist() == read_counts(cluster, name, BATCH_COUNT) == [6] * BATCH_COUNT
+
+
+def test_refuses_the_arguments_of_a_dataset(cluster, name):
+    with cluster.connect(name) as client:
+        job, queue = start_job(client, name)[2], create_queue(client, name)
+        with pytest.raises(ValueError, match="read_shard must be passed"):
+            job.iterate_batches(queue)
+        with pytest.raises(ValueError, match="accumulation_steps must be omitted"):
+            job.iterate_batches(queue, read_shard, accumulation_steps=2)
+
+
+def test_a_gradient_must_not_cross_the_batches_of_a_queue(client, name):
+    model = AccumulatingModel(client, name)
+    optimizer, batches = Optimizer(model), create_queue(client, name).iterate_batches(read_shard)
+    for _ in range(2):
+        model(torch.tensor([next(batches)])).sum().backward()
+    with pytest.raises(chainps.UnsupportedOperationError, match="includes batch 0"):
+        optimizer.step()
+
+
+def test_an_edit_in_a_repeated_batch_of_a_queue_is_applied_once(cluster, name):
+    for crash_batch in [2, None]:
+        with open_attempt(cluster, None) as client:
+            model = AccumulatingModel(client, name)
+            for batch in create_queue(client, name).iterate_batches(read_shard):
+                train_batch(model, [Optimizer(model)], batch)
+                model.rows.weight.data.add_(10)
+                crash_if(batch == crash_batch)
+    assert read_counts(cluster, name, BATCH_COUNT) == [1 + 10 * BATCH_COUNT] * BATCH_COUNT

@@ -1,0 +1,84 @@
+import json
+
+import pytest
+
+import chainps
+from chainps._command import run_command
+
+SHARD_COUNT, BATCH_COUNT = 4, 3
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with chainps.LocalCluster(ranges=4) as cluster:
+        yield cluster
+
+
+def roll_back(cluster, target, **options):
+    return run_command("rollback", cluster=cluster.cluster_file, to=target, **options)
+
+
+def read_shard(name, start_index):
+    return (int(name) * BATCH_COUNT + index for index in range(start_index, BATCH_COUNT))
+
+
+def test_a_client_gets_errors_until_it_accepts_the_rollback(cluster, name, tmp_path):
+    with cluster.connect(name) as client:
+        table = client.create_table(name, 1, chainps.SGD(1))
+        table.push([0], [[-1]])
+        client.accept_rollback()
+        client.save_checkpoint(tmp_path)
+        table.push([0], [[-1]])
+        later_table = client.create_table(name + "-later", 1)
+        with pytest.raises(chainps.Error, match="no checkpoint is from"):
+            roll_back(cluster, "1h")
+        run_command("checkpoints pin", str(tmp_path), cluster=cluster.cluster_file)
+        assert json.loads(run_command("checkpoints list", cluster=cluster.cluster_file, json=True))[-1]["pinned"]
+
+        roll_back(cluster, tmp_path)
+        for _ in range(2):
+            with pytest.raises(chainps.RolledBackError):
+                table.pull([0])
+        client.accept_rollback()
+        assert (table.pull([0]).item(), client.last_step) == (1, 1)
+        table.push([0], [[-10]])
+        assert table.pull([0]).item() == 11
+        with pytest.raises(chainps.Error, match="another cluster"):
+            later_table.push([0], [[1]])
+
+
+@pytest.mark.parametrize(
+    ("skips_data", "expected_counts"), [(False, [1] * 12), (True, [1] * 4 + [0] * 4 + [1] * 4)], ids=["repeat", "skip"]
+)
+def test_an_iterator_continues_by_itself(cluster, client, name, tmp_path, skips_data, expected_counts):
+    torch = pytest.importorskip("torch", minversion="2.3")
+    import chainps.torch
+
+    rows = chainps.torch.Embedding(
+        None, 1, client=client, name=name, optimizer=chainps.SGD(1), initializer=chainps.Zeros()
+    )
+    layer = torch.nn.Linear(1, 1, bias=False)
+    torch.nn.init.zeros_(layer.weight)
+    tower = chainps.torch.AveragedDense(layer, client=client, name=name, sync_interval=1)
+    optimizers = [chainps.torch.Optimizer(rows), torch.optim.SGD(tower.parameters(), 1)]
+    queue = client.create_queue(name, lease_timeout_s=3600)
+    queue.add_shards(map(str, range(SHARD_COUNT)))
+    queue.seal()
+    batches = queue.iterate_batches(read_shard, prefetch=lambda batch: rows.prefetch([batch]))
+    for iteration, batch in enumerate(batches):
+        if iteration == 4:
+            client.sync()
+            client.save_checkpoint(tmp_path)
+        elif iteration == 8:
+            client.flush()
+            roll_back(cluster, tmp_path, skip_data=skips_data)
+        loss = -rows(torch.tensor([batch])).sum() - (not batches.is_repeat) * tower(torch.ones(1)).sum()
+        loss.backward()
+        for optimizer in optimizers:
+            optimizer.step()
+            optimizer.zero_grad()
+    client.sync()
+    assert rows.table.pull(range(SHARD_COUNT * BATCH_COUNT)).ravel().tolist() == expected_counts
+    assert sum(expected_counts) <= layer.weight.item() <= sum(expected_counts) + 1  # The void batch may be local.
+    assert queue.get_progress().is_finished
+    assert not list(cluster.data_dir.glob("checkpoints/rollback-*"))
