@@ -176,6 +176,13 @@ RecoveryProgress assess_recovery(const ClusterMap& map, const MapFence& fence, R
       return entry.second->has_promises_of(info) || is_bug_seeded("one_witness_confirms_map");
     });
   };
+  // Each of these servers ended its roles and then stored its map, and no later process has replaced that. Another
+  // server could reveal more only if they all were old copies, as after the return to a backup of the whole cluster.
+  const bool is_complete_stop = std::ranges::all_of(range_witnesses, [&](ServerId witness) {
+    return std::ranges::any_of(
+        confirmers, [&](const auto& entry) { return contains_value(entry.second->stopped_predecessors, witness); });
+  });
+  if (is_complete_stop) witnesses = range_witnesses;
   for (const RangeConfig& range : map.ranges) {
     if (is_recovered) break;
     if (std::ranges::none_of(range.members, is_confirmed) || !has_confirmed_replica(map, range, servers, confirmers))
@@ -185,7 +192,7 @@ RecoveryProgress assess_recovery(const ClusterMap& map, const MapFence& fence, R
       witnesses, [&](ServerId witness) { return !confirmers.contains(witness) && is_confirmed(witness); });
   if (is_recovered || cause == RecoveryCause::kRestart) {
     std::erase_if(witnesses, std::bind_front(&ClusterMap::is_removed, &map));
-  } else if (relies_on_files) {
+  } else if (relies_on_files && !is_complete_stop) {
     add_witnesses_for_old_directories(map, witnesses);
   }
   const bool has_confirmed_witness = std::erase_if(witnesses, is_confirmed) > 0;

@@ -3,6 +3,7 @@
 #include "base/test_hooks.h"
 #include "cluster/operator_actions.h"
 #include "cluster/power.h"
+#include "cluster/server_stops.h"
 #include "membership/map_recovery.h"
 #include "scenarios/scenario.h"
 #include "workload/operations.h"
@@ -94,6 +95,29 @@ TEST(StoreRestart, OneSilentMemberMayHaveContinuedWithServersThatTheOldMapDoesNo
       expect_wait_for_servers(scenario, {&head});
     });
   }
+}
+
+TEST(StoreRestart, AWipeAfterACompleteStopNeedsNoServerThatHeldNoReplica) {
+  SimulationOptions options = make_store_restart_options(4, Durability::kMemory);
+  options.cluster.range_count = 4;
+  options.cluster.spare_count = 2;
+  run_scenario(options, [](Scenario& scenario) {
+    Cluster& cluster = scenario.cluster;
+    scenario.get_member(kHead).crash(CrashKind::kPowerLoss);
+    scenario.train_for(2s);
+    scenario.wait_for_repair();
+    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) cluster.get_manager(index).crash();
+    std::vector<SimulatedServer*> holders;
+    for (SimulatedServer* server : cluster.list_live_servers()) {
+      if (cluster.get_map().count_held_ranges(server->info.id) > 0) holders.push_back(server);
+      begin_server_stop(scenario, *server, [] {}, /*power_loss_percent=*/0);
+    }
+    scenario.wait_until("the exits", [&] { return cluster.list_live_servers().empty(); });
+    restore_store(scenario, {});
+    cluster.restart_managers();
+    for (SimulatedServer* server : holders) cluster.restart_server(*server);
+    scenario.wait_for_success(scenario.open_worker("writer").push({scenario.create_row()}));
+  });
 }
 
 TEST(StoreRestart, AnyReachableHolderRevealsAnEpochOfOneListedServer) {
