@@ -133,9 +133,9 @@ void ReplicaWriter::handle_current_sync() {
     retire_current_file();
     if (!next_) start_snapshot();
   } else if (current_->get_synced_bytes() >= snapshot_bytes_) {
-    if (snapshot_bytes_ > 0) retired_files_.clear();
+    const bool releases_files = snapshot_bytes_ > 0 && !std::exchange(retired_files_, {}).empty();
     if (current_->get_synced_bytes() >= epoch_bytes_) synced_epoch_ = epoch_;
-    compact_if_due();
+    if (!releases_files) compact_if_due();  // The observer may still hold one, so that its space seems lost.
     if (observer_) observer_();
   }
 }
