@@ -1,5 +1,6 @@
 """Reads the batches of one leased shard."""
 
+import collections
 import functools
 from collections.abc import Callable, Generator, Iterable, Iterator
 from typing import Any
@@ -78,12 +79,13 @@ def _read_batches(
     yield from open_shard() if prefetch is None else prefetch_batches(open_shard(), prefetch)
 
 
-def prefetch_batches(batches: Iterable[Any], prefetch: Callable[[Any], object]) -> Iterator[Any]:
-    """Yields each batch after `prefetch` has received it and its successor. None, for no data yet, is passed on."""
-    previous: list[Any] = []
+def prefetch_batches(batches: Iterable[Any], prefetch: Callable[[Any], object], depth: int = 1) -> Iterator[Any]:
+    """Yields each batch after `prefetch` has received it and `depth` more. None, for no data yet, is passed on."""
+    queue = collections.deque[Any]()
     for batch in batches:
         if batch is not None:
             prefetch(batch)
-        yield from previous
-        previous = [batch]
-    yield from previous
+        queue.append(batch)
+        if len(queue) > depth:
+            yield queue.popleft()
+    yield from queue

@@ -349,7 +349,7 @@ void ClientCore::complete_call(const Call& call, const Status& status) {
                                 "connect again, and resume after the last step: {}",
                                 call->step, status.message);
   }
-  if (call->is_flush && !step_failure_.is_ok()) call->status = step_failure_;
+  if (call->is_flush && status.is_ok() && !step_failure_.is_ok()) call->status = step_failure_;
   if (is_open_) {
     range_index_ = session_->get_range_index();
     counters_ = session_->get_counters();

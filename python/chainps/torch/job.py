@@ -18,6 +18,7 @@ from chainps._write_buffer import STATE_KINDS, BufferedWrite, buffer_writes
 from chainps.client import Client
 from chainps.errors import ConflictError, Error, InvalidArgumentError, UnsupportedOperationError
 from chainps.torch.averaged_dense import AveragedDense
+from chainps.torch.background_save import BackgroundSaver
 from chainps.torch.batches import EpochBatches
 from chainps.torch.job_gate import Gate, JobStatus, get_gate, is_buffering
 from chainps.torch.job_gradients import watch_remaining_gradients
@@ -111,6 +112,7 @@ class Job:
         self._end_abandoned_batches()
 
         self._store = JobStore.open_for_writing(client, self.name) if self._ranks.rank == 0 else None
+        self._saver = BackgroundSaver(client, self._ranks, self._store)
         self._confirm_worker_ids()
         client_steps = {str(worker_id): step for worker_id, step, _ in workers}
         record, state, loaded_tables = self._ranks.broadcast_result(lambda: self._get_store().take_over(client_steps))
@@ -168,7 +170,8 @@ class Job:
             read_shard: For a queue, as in `Queue.iterate_batches`.
             epoch: Increases from call to call. An epoch before `self.epoch` is complete, and yields nothing.
             shuffle: Permutes the items by a function of `seed` and `epoch`.
-            prefetch: Receives each batch one iteration early, for example to call `EmbeddingCollection.prefetch`.
+            prefetch: Receives each batch early, for example to call `EmbeddingCollection.prefetch`: by the client's
+                `max_pending_steps` iterations, and at least by one.
             accumulation_steps: The number of consecutive batches that one rank takes for a step. See `is_step_due`.
             loader_options: Arguments of `DataLoader`, such as `num_workers`, `collate_fn` and `drop_last`.
         """
@@ -443,7 +446,7 @@ class Job:
         list_slots = functools.partial(schedule.iterate_slots, self._ranks.rank, batches.batch_count)
         loader = batches.load_batches(slot.batch_index for slot in list_slots())
         if prefetch is not None:
-            loader = prefetch_batches(loader, prefetch)
+            loader = prefetch_batches(loader, prefetch, max(self._client.max_pending_steps, 1))
         for slot, batch in zip(list_slots(), loader, strict=True):
             self.is_step_due, self._objects.has_unsaved_batches = slot.slot_index == batches.unit_size - 1, True
             with self._open_window(slot, slot.base_step + step_shift, track_calling_loop()) as window:
@@ -462,7 +465,13 @@ class Job:
                 )
             self._has_finished_unit, iteration_count = True, iteration_count + 1
             self._watch_gradients()
-            if slot.group.stop == batches.unit_count or iteration_count % self._save_interval == 0:
+            save_age = iteration_count % self._save_interval
+            if slot.group.stop < batches.unit_count and self._saver.delay > 0:
+                if save_age == 0:
+                    self._saver.prepare_save(self._record, slot.group.stop, self._encode_objects())
+                if save_age == min(self._saver.delay, self._save_interval - 1):
+                    self._saver.start_write()
+            elif slot.group.stop == batches.unit_count or save_age == 0:
                 remaining_boundaries = [slot.group.stop, *(index for index in boundaries if index > slot.group.stop)]
                 base_step = self._save_position(remaining_boundaries, batches.unit_size).base_step
                 step_shift = base_step - slot.base_step - STEPS_PER_BATCH
@@ -591,15 +600,20 @@ class Job:
 
     def _save_objects(self, writes: list[BufferedWrite]) -> None:
         """Commits the record, the objects' state and `writes` atomically, once all ranks have called it."""
+        self._saver.finish_writes()
+        self._record.save_count += 1
+        state = self._encode_objects()
+        self._ranks.broadcast_result(lambda: self._get_store().commit_snapshot(self._record, state, writes))
+        self._update_gate()
+
+    def _encode_objects(self) -> bytes:
+        """Collective. Also updates the record's lists of tables."""
         record, parameters = self._record, self._list_parameters()
         record.table_names = sorted({*record.table_names, *(parameter.table.name for parameter in parameters)})
         record.object_tables = sorted({*record.object_tables, *self._list_object_tables()})
         trained_tables = [p.table for p in parameters if p.requires_grad and p.has_optimizer]
         record.table_ids = {table.name: table._native.get_id() for table in trained_tables}
-        record.save_count += 1
-        state = self._objects.encode_states(record)
-        self._ranks.broadcast_result(lambda: self._get_store().commit_snapshot(record, state, writes))
-        self._update_gate()
+        return self._objects.encode_states(record)
 
     def _update_gate(self) -> None:
         mark_load = functools.partial(record_load, self._table, self._record.save_count)
