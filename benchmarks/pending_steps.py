@@ -1,11 +1,13 @@
 """Measures the time for which a `resume` loop is blocked while servers pause or crash. See docs/pending-steps.md.
 
-A sleep stands for the computation. A loop is blocked while its thread neither sleeps so, runs, nor waits for a core.
+A sleep stands for the computation. A step's blocked time is the rest, without running and waiting for a core. It counts
+only if the thread has waited voluntarily, because a virtual machine's stolen time looks the same.
 """
 
 import argparse
 import contextlib
 import random
+import resource
 import threading
 import time
 from pathlib import Path
@@ -17,6 +19,7 @@ import chainps
 from chainps.torch import Embedding, Optimizer, resume
 
 SERVER_COUNT, ID_COUNT, IDS_PER_BATCH, WARMUP_STEP_COUNT = 6, 1_000_000, 1000, 25
+FAULTS = ["none", "pauses", "crash", "silence"]
 PAUSE_S, PAUSE_INTERVAL_S = 0.06, 0.5
 
 
@@ -26,9 +29,17 @@ def read_idle_time() -> float:
     return time.monotonic() - time.thread_time() - queue_time_s
 
 
+def count_waits() -> int:
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+
+
 def inject_faults(cluster: chainps.LocalCluster, fault: str, stop: threading.Event) -> None:
     if fault == "crash" and not stop.wait(random.uniform(1, 3)):
         cluster.kill_node("server-0")
+    if fault == "silence" and not stop.wait(random.uniform(1, 3)):  # As when a machine loses power.
+        cluster.pause_node("server-0")
+        stop.wait()
+        cluster.resume_node("server-0")
     while fault == "pauses" and not stop.wait(PAUSE_INTERVAL_S - PAUSE_S):
         cluster.pause_node(name := f"server-{random.randrange(SERVER_COUNT)}")
         time.sleep(PAUSE_S)
@@ -45,16 +56,16 @@ def run_loop(fault: str, max_pending_steps: int, arguments: argparse.Namespace) 
         optimizer = Optimizer(model, lr=1.0)
         job = resume(client, {"optimizer": optimizer}, save_interval=arguments.save_interval)
         injector = threading.Thread(target=inject_faults, args=(cluster, fault, stop))
-        blocked_times, start_time, idle_time = [], 0.0, 0.0
+        blocked_times, start_time, idle_time, wait_count = [], 0.0, 0.0, 0
         for index, ids in enumerate(job.iterate_batches(batches, prefetch=model.prefetch)):
             loss = model(ids).neg().sum()
             if index == WARMUP_STEP_COUNT:
                 injector.start()
                 start_time = time.monotonic()
             elif index > WARMUP_STEP_COUNT:
-                blocked_times.append(read_idle_time() - idle_time)
+                blocked_times.append(read_idle_time() - idle_time if count_waits() > wait_count else 0)
             time.sleep(step_s)
-            idle_time, end_time = read_idle_time(), time.monotonic()
+            wait_count, idle_time, end_time = count_waits(), read_idle_time(), time.monotonic()
             loss.backward()
             optimizer.step()
             optimizer.zero_grad()
@@ -68,7 +79,7 @@ def run_loop(fault: str, max_pending_steps: int, arguments: argparse.Namespace) 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--faults", nargs="+", choices=["none", "pauses", "crash"], default=["none", "pauses", "crash"])
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
     parser.add_argument("--windows", nargs="+", type=int, default=[0, 20], help="values of max_pending_steps")
     parser.add_argument("--step-ms", type=float, default=20)
     parser.add_argument("--duration", type=float, default=10, help="of the computation in each run, in seconds")
@@ -77,7 +88,7 @@ def main() -> None:
     torch.set_num_threads(1)
     for fault in arguments.faults:
         for window in arguments.windows:
-            print(f"{fault:7}max_pending_steps={window:<3} {run_loop(fault, window, arguments)}", flush=True)
+            print(f"{fault:8}max_pending_steps={window:<3} {run_loop(fault, window, arguments)}", flush=True)
 
 
 if __name__ == "__main__":

@@ -35,5 +35,7 @@ Adam steps. In `EmbeddingBagCollection` it is safe, and I guess that it saves 9 
 - TorchRec's source at 4c5e91e, with stubs for FBGEMM: `DLRM` and `DLRM_DCN`, weighted and not, equal its own collection after 20 steps, and
   `examples/dlrm/train_torchrec.py` reaches an AUC of 0.73.
 - With 26 tables and a batch of 16, a step costs 13 ms of CPU time on a busy machine, against 2.9 ms with local tables. That fixed cost per table is the next limit to expect.
+- Steps on CPUs: the trainer thread's median CPU time in `benchmarks/torch_step.py` (batch 512, three alternating runs on an overloaded machine) is 9.95, 9.46, 9.70 ms
+  for 0.3.0 and 9.50, 9.77, 10.21 now with a collection; 10.07, 9.41, 9.48 and 10.05, 11.30, 10.46 with columns, which may be a slowdown. Wall times varied twofold between equal runs.
 
 On a GPU, run `tests/python/test_torch_cuda.py` and `test_torch_bag_collection.py` first. Then alternate `benchmarks/dlrm_step.py local plain prefetch` of 0.3.0 with its default variants.
