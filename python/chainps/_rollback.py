@@ -34,7 +34,7 @@ def accept_rollback(client: "Client") -> None:
     tables = {table.get_id(): table for table in session.list_tables(None)}
     native: object = client._native
     if isinstance(native, _FollowingSession):
-        native.session, native.tables = session, tables
+        native.session, native.tables, native.follower.is_batch_void = session, tables, True
     else:
         client._native = session
     # The handle of a table that the checkpoint lacks keeps the old cluster's id, so each use of it is refused.
@@ -127,6 +127,8 @@ class _FollowingSession:
                 return self.session.pull_async([]) if name == "push_async" else None
             if name.startswith("pull"):
                 arguments = (self.replace_tables(arguments[0]), *arguments[1:])
+            elif arguments and isinstance(arguments[0], _native.Table):
+                arguments = (*self.replace_tables([arguments])[0],)
         result = getattr(self.session, name)(*arguments)
         if name.endswith("_async"):
             return _FollowingFuture(self, result, arguments[0] if name == "pull_async" else [])

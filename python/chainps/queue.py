@@ -261,7 +261,8 @@ def _generate_shard_batches(
         for handle_batch_end in batch_end_handlers:
             handle_batch_end(client, queue.name, cursor.batch_index)
         cursor.batch_index += 1
-    cursor.complete()
+    if not follower.is_batch_void:
+        cursor.complete()
 
 
 def _is_current_window(client: "Client", window: PushWindow) -> bool:

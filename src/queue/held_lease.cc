@@ -1,7 +1,6 @@
 #include "queue/held_lease.h"
 
 #include "base/log.h"
-#include "base/time.h"
 #include "os/random_id.h"
 #include "session/push_guard.h"
 
@@ -12,8 +11,6 @@ namespace {
 constexpr uint32_t kMaxTimeoutDoublingCount = 4;
 constexpr int64_t kCatalogTimeoutMs = 5000;
 constexpr int64_t kRenewalsPerTimeout = 4;
-/// A release only saves the wait for the expiry, so it must not delay an exit for long.
-constexpr Duration kReleaseTimeout = 5s;
 
 Lease make_successor(Lease lease, LeaseState state) {
   lease.token = generate_random_id();
@@ -130,10 +127,10 @@ bool HeldLease::finish(ShardOutcome outcome) {
   return is_applied;
 }
 
-void HeldLease::release(Attempt attempt, std::string_view error) {
+void HeldLease::release(Attempt attempt, std::string_view error, Timeout timeout) {
   if (has_ended()) return;
   is_released_ = true;
-  Position position = read_current_position(kReleaseTimeout);
+  Position position = read_current_position(timeout);
   const bool has_progress = position.get_progress() > shard_.position.get_progress();
   if (attempt == Attempt::kFailed || (attempt == Attempt::kFailedWithoutProgress && !has_progress)) {
     ++position.failure_count;
@@ -141,11 +138,11 @@ void HeldLease::release(Attempt attempt, std::string_view error) {
     error = {};
   }
   if (attempt == Attempt::kFirst) position.failure_count = 0;
-  store_position(position, error, kReleaseTimeout);
+  store_position(position, error, timeout);
   if (guard_->is_violated.exchange(true)) return;
-  store_->get_client().sync(kReleaseTimeout);
+  store_->get_client().sync(timeout);
   const bool has_failed = position.failure_count >= store_->get_options().max_attempt_count;
-  swap_lease(has_failed ? LeaseState::kFailed : LeaseState::kFree, kReleaseTimeout);
+  swap_lease(has_failed ? LeaseState::kFailed : LeaseState::kFree, timeout);
   if (has_failed) {
     write_warning("shard {:?} of queue {:?} has failed {} times, and waits to be retried or skipped: {:?}", name_,
                   store_->get_name(), position.failure_count, error);

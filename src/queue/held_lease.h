@@ -55,7 +55,7 @@ class HeldLease {
     kFirst,                  // Forgets earlier failures.
   };
   /// The lease counts as ended even if this throws, and then expires.
-  void release(Attempt attempt, std::string_view error = {});
+  void release(Attempt attempt, std::string_view error = {}, Timeout timeout = {});
 
  private:
   /// Returns the stored position, advanced to the finished batches unless a push has failed.

@@ -123,13 +123,15 @@ def test_a_loader_resumes_across_epochs_and_run_once(cluster, name):
     assert model.tower.weight.flatten().tolist() == read_counts(cluster, name, BATCH_COUNT) == [6] * BATCH_COUNT
 
 
-def test_refuses_the_arguments_of_a_dataset(cluster, name):
+def test_refuses_the_arguments_of_a_dataset_and_reading_ahead(cluster, name):
     with cluster.connect(name) as client:
         job, queue = start_job(client, name)[2], create_queue(client, name)
         with pytest.raises(ValueError, match="read_shard must be passed"):
             job.iterate_batches(queue)
         with pytest.raises(ValueError, match="accumulation_steps must be omitted"):
             job.iterate_batches(queue, read_shard, accumulation_steps=2)
+        with pytest.raises(chainps.UnsupportedOperationError, match="before any push"):
+            list(job.iterate_batches(queue, read_shard))
 
 
 def test_a_gradient_must_not_cross_the_batches_of_a_queue(client, name):

@@ -1,10 +1,13 @@
 """Large dense modules that each worker trains locally, and whose changes the servers average."""
 
+import atexit
 import contextlib
 import copy
 import dataclasses
+import logging
 import math
 import random
+import weakref
 from collections.abc import Iterator, Mapping
 from typing import Any, NoReturn
 
@@ -13,9 +16,23 @@ import torch
 from torch.utils.hooks import unserializable_hook
 
 from chainps import _native
-from chainps._arguments import check_type, convert_float, convert_integer, convert_string
+from chainps._arguments import (
+    check_type,
+    convert_float,
+    convert_integer,
+    convert_string,
+    convert_timeout,
+    share_timeout,
+)
 from chainps.client import Client
-from chainps.errors import ArgumentTypeError, ConflictError, InvalidArgumentError, UnsupportedOperationError
+from chainps.errors import (
+    ArgumentTypeError,
+    ClosedError,
+    ConflictError,
+    Error,
+    InvalidArgumentError,
+    UnsupportedOperationError,
+)
 from chainps.initializers import Zeros
 from chainps.optimizers import SGD
 from chainps.table import Rows, Table
@@ -32,6 +49,7 @@ from chainps.torch.tables import TableSettings
 # Starts the name of the table that counts a module's workers. src/safetensors/export.cc omits these.
 _ACTIVITY_PREFIX = "chainps.averaged/"
 _SLOT_ROW_COUNT, _SLOT_DIM = 16, 256
+_EXIT_TIMEOUT_S = 5.0
 _NO_IDS = np.empty(0, np.uint64)  # Select a whole tensor.
 
 
@@ -79,11 +97,12 @@ class AveragedDense(torch.nn.Module):
         self._step_count = 0  # Since the last synchronization.
         self._has_backward_pass = False
         self._is_rolled_back = False  # The local values build on training that was undone.
-        self._register_load_state_dict_pre_hook(self._check_load)
-        self.register_load_state_dict_post_hook(_finish_load)
+        self._register_load_state_dict_pre_hook(self._check_load)  # type: ignore[no-untyped-call]
+        self.register_load_state_dict_post_hook(_finish_load)  # type: ignore[no-untyped-call]
         client._sync_handlers.append(self._follow_sync)
         client._rollback_handlers.append(self._discard_change)
         client._close_handlers.append(self._send_last_change)
+        atexit.register(_send_change_at_exit, weakref.ref(self))
 
     def __reduce_ex__(self, protocol: Any) -> NoReturn:
         raise ArgumentTypeError("an AveragedDense cannot be pickled; save its state_dict() or copy.deepcopy(model)")
@@ -182,7 +201,7 @@ class AveragedDense(torch.nn.Module):
             else:
                 parts.append((self._tables[key]._native, _NO_IDS, values[key], _native.WriteKind.ASSIGN))
         with self._consume_change(values):
-            self._activity.session._native.push(parts, None, None, _native.PushReceipt())
+            self._activity.session._native.push(parts, None, convert_timeout(None), _native.PushReceipt())
 
     @contextlib.contextmanager
     def _consume_change(self, values: dict[str, Rows]) -> Iterator[None]:
@@ -255,6 +274,18 @@ class AveragedDense(torch.nn.Module):
             self._pull_values()
         elif is_keeping_rows() and self._synchronized_values:
             self._pull_values()
+
+
+def _send_change_at_exit(get_module: "weakref.ref[AveragedDense]") -> None:
+    """For a program that does not close its client."""
+    if (module := get_module()) is not None and module._send_last_change in module.client._close_handlers:
+        try:
+            with share_timeout(_EXIT_TIMEOUT_S):
+                module._send_last_change()
+        except ClosedError:
+            pass  # In a forked child, the change is the parent's.
+        except Error as error:
+            logging.getLogger("chainps").warning("sending the change of %r at exit failed: %s", module._name, error)
 
 
 def _finish_load(module: AveragedDense, _incompatible_keys: object) -> None:

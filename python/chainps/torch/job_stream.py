@@ -17,7 +17,7 @@ from chainps import _native
 from chainps import queue as queue_module
 from chainps._arguments import check_type
 from chainps._loop_tracker import track_calling_loop
-from chainps._push_window import STEPS_PER_BATCH, AppliedOffsets, ProgressRecorder
+from chainps._push_window import STEPS_PER_BATCH, STEPS_PER_PUSH, AppliedOffsets, ProgressRecorder
 from chainps._shard_cursor import ShardCursor, decode_shard_name
 from chainps.client import Client
 from chainps.errors import InvalidArgumentError, SupersededError, UnsupportedOperationError
@@ -130,6 +130,11 @@ class Stream:
                     self._holder.check_active()
                     window.is_in_loop = None
                     job._client._run_deferred_writes()  # Writes to a Dense belong to this batch.
+                if job.is_new and not (job._has_finished_unit or job.is_padding or window.offset >= STEPS_PER_PUSH):
+                    raise UnsupportedOperationError(  # A save would count a batch that has not been trained on.
+                        "the second batch of iterate_batches() was taken before any push for the first; step in each "
+                        "iteration, and pass prefetch= instead of reading ahead"
+                    )
                 self._finish_batch()
                 iteration_index += 1
                 if iteration_index - saved_index < job._save_interval:
@@ -244,6 +249,7 @@ class Stream:
         )
 
     def _finish_batch(self) -> None:
+        self._job._has_finished_unit = True
         self._job._watch_gradients()
         if self._cursor is not None and self._batch is not None:
             self._cursor.batch_index += 1
