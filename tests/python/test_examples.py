@@ -52,6 +52,15 @@ def test_dlrm_learns_with_pending_steps():
     assert float(re.search(r"30720 samples .* AUC ([\d.]+)", output)[1]) > 0.6
 
 
+def test_deepfm_learns_from_parquet_files():
+    pytest.importorskip("torch", minversion="2.3")
+    pytest.importorskip("pyarrow")
+    options = "--files 5 --workers 2 --plot loss.png"
+    output = run_command(sys.executable, ROOT / "examples/deepfm_stream/train.py", *options.split())
+    assert float(re.search(r"Trained on 4 files. .*: ([\d.]+)", output)[1]) > 0.6
+    assert Path("loss.png").exists()
+
+
 def test_csv_reader_accepts_spreadsheet_files_and_names_bad_lines(monkeypatch):
     monkeypatch.syspath_prepend(TRAIN_SCRIPT.parent)
     from click_data import read_dataset
@@ -66,7 +75,8 @@ def test_csv_reader_accepts_spreadsheet_files_and_names_bad_lines(monkeypatch):
 
 
 @pytest.mark.parametrize(
-    "page", ["README.md", "docs/python.md", "docs/pytorch.md", "docs/resuming.md", "docs/pending-steps.md"]
+    "page",
+    ["README.md", "docs/python.md", "docs/pytorch.md", "docs/resuming.md", "docs/pending-steps.md", "docs/streams.md"],
 )
 def test_code_samples_run(page):
     source = "".join(re.findall(r"```python\n(.*?)```", (ROOT / page).read_text(), re.DOTALL))
