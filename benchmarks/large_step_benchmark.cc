@@ -1,7 +1,7 @@
-// One large trainer in a closed loop, for large_trainer.py. It uses only what version 0.3 offers unless
-// dtype=bfloat16, so that it also builds against that release.
+// One large trainer in a closed loop, for large_trainer.py. It also builds against version 0.3.
 //
-// Usage: large_step_benchmark CLUSTER_FILE ID_COUNT DIM TABLE_COUNT TABLE_ROW_COUNT ZIPF_EXPONENT DTYPE SEED SECONDS
+// Usage: large_step_benchmark CLUSTER_FILE ID_COUNT DIM TABLE_COUNT TABLE_ROW_COUNT ZIPF_EXPONENT DTYPE THREADS SEED
+//        SECONDS
 //
 // Prints "ready" after a warm-up, waits for a line of input, and then prints its totals as JSON.
 
@@ -26,6 +26,7 @@ struct StepShape {
   size_t table_row_count;
   double zipf_exponent;  // 0 selects distinct, uniform ids.
   bool is_bfloat16;
+  size_t thread_count;
 };
 
 double read_seconds() {
@@ -33,6 +34,13 @@ double read_seconds() {
 }
 
 double read_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+template <class Options>
+Options make_options(const StepShape& shape) {
+  Options options{.bfloat16 = shape.is_bfloat16};
+  if constexpr (requires { options.thread_count; }) options.thread_count = shape.thread_count;
+  return options;
+}
 
 template <class Pull, class Push>
 void select_bfloat16(Pull& pull, Push& push) {
@@ -75,7 +83,7 @@ class StepBatch {
 };
 
 void run_trainer(const std::string& cluster_file, const StepShape& shape, uint64_t seed, double duration_s) {
-  Client client = Client::connect(cluster_file, {.bfloat16 = shape.is_bfloat16});
+  Client client = Client::connect(cluster_file, make_options<ClientOptions>(shape));
   std::mt19937_64 random(seed);
   std::vector<StepBatch> batches(kIdBatchCount);
   const size_t value_count = shape.id_count / shape.table_count * shape.dim;
@@ -128,8 +136,8 @@ int main(int argument_count, char** arguments) {
     chainps::run_trainer(
         words.at(1),
         {std::stoul(words.at(2)), static_cast<uint32_t>(std::stoul(words.at(3))), std::stoul(words.at(4)),
-         std::stoul(words.at(5)), std::stod(words.at(6)), words.at(7) == "bfloat16"},
-        std::stoul(words.at(8)), std::stod(words.at(9)));
+         std::stoul(words.at(5)), std::stod(words.at(6)), words.at(7) == "bfloat16", std::stoul(words.at(8))},
+        std::stoul(words.at(9)), std::stod(words.at(10)));
   } catch (const std::exception& error) {
     std::cerr << error.what() << '\n';
     return 1;

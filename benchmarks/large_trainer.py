@@ -29,6 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--language", nargs="+", choices=["cpp", "python"], default=["cpp"])
     parser.add_argument("--trainers", nargs="+", type=int, default=[1])
     parser.add_argument("--dtype", nargs="+", choices=["float32", "bfloat16"], default=["float32"], help="for cpp")
+    parser.add_argument("--threads", nargs="+", type=int, default=[0], help="for cpp; 0 selects the default")
     parser.add_argument("--zipf", nargs="+", type=float, default=[0.0], help="0 selects distinct, uniform ids")
     parser.add_argument("--ids", type=int, default=260_000, help="per step, with duplicates")
     parser.add_argument("--dim", type=int, default=64)
@@ -150,19 +151,20 @@ def main() -> None:
     ) as cluster:
         fill_tables(cluster, arguments)
         shape = [arguments.ids, arguments.dim, arguments.tables, arguments.table_rows]
-        for language, trainer_count, dtype, zipf in itertools.product(
-            arguments.language, arguments.trainers, arguments.dtype, arguments.zipf
+        for language, trainer_count, dtype, thread_count, zipf in itertools.product(
+            arguments.language, arguments.trainers, arguments.dtype, arguments.threads, arguments.zipf
         ):
-            if language == "python" and dtype == "bfloat16":
+            if language == "python" and (dtype == "bfloat16" or thread_count > 0):
                 continue
             commands: list[list[object]] = [
-                [arguments.program, cluster.cluster_file, *shape, zipf, dtype, seed, arguments.seconds]
+                [arguments.program, cluster.cluster_file, *shape, zipf, dtype, thread_count, seed, arguments.seconds]
                 if language == "cpp"
                 else [sys.executable, *sys.argv, "--zipf", zipf, "--trainer-of", cluster.cluster_file]
                 for seed in range(trainer_count)
             ]
             result = measure_trainers(cluster, arguments, commands)
-            print(f"{trainer_count} x {language}, {dtype}, dim {arguments.dim}, zipf {zipf}: {result}", flush=True)
+            case = f"{trainer_count} x {language} {dtype} threads={thread_count} dim={arguments.dim} zipf={zipf:g}"
+            print(f"{case}: {result}", flush=True)
         if arguments.crash:
             cluster.wait_until_healthy(300)
             cluster.verify_replicas()

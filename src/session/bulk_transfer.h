@@ -8,6 +8,7 @@ namespace chainps {
 class BulkTransfer {
  public:
   explicit BulkTransfer(Router& router) : transport_(router.get_transport()) {
+    router.get_routes().connect_to_all_threads();  // One thread of each server would limit the transfer.
     transport_.begin_bulk_transfer(router.get_routes().list_peer_connections());
   }
   ~BulkTransfer() { transport_.end_bulk_transfer(); }

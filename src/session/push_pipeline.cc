@@ -173,21 +173,21 @@ void PushPipeline::send_push(Push& push) {
   if (push.keeps_last_step) push.step = router_.get_commit().step;
   renumber_misaligned_fragments(router_.get_routes(), push.fragments);
   for (const Buffer& fragment : push.fragments) router_.get_tables().update_fragment(fragment);
+  size_t byte_count = 0;
+  for (const Buffer& fragment : push.fragments) byte_count += fragment.size();
+  if (byte_count >= kMinBulkPushBytes && !push.bulk_transfer) push.bulk_transfer.emplace(router_);
   // Only a head that receives a fragment directly can merge it.
   std::optional<Router::Batch> batch;
   if (atomicity_ == Atomicity::kPush) batch.emplace(router_);
   const size_t window =
       std::max(kMinRangeFragmentWindow, kClusterFragmentWindow / router_.get_routes().get_map().ranges.size());
-  size_t byte_count = 0;
   push.is_fragment_sent.assign(push.fragments.size(), false);
   push.fragment_window = window;
   for (size_t index = 0; index < push.fragments.size(); ++index) {
-    byte_count += push.fragments[index].size();
     if (index >= window && have_equal_arcs(push.fragments[index - window], push.fragments[index])) continue;
     push.is_fragment_sent[index] = true;
     send_fragment(push, push.fragments[index], index);
   }
-  if (byte_count >= kMinBulkPushBytes && !push.bulk_transfer) push.bulk_transfer.emplace(router_);
   heartbeat_timer_.fire_within(kClientHeartbeatInterval);
 }
 
