@@ -123,6 +123,8 @@ class Client:
         bfloat16: bool,
         thread_count: int,
         max_pending_steps: int,
+        ranks_per_session: int,
+        local_rank: int,
         /,
     ) -> Client: ...
     def create_table(self, spec: TableSpec, timeout: float | None, /) -> Table: ...

@@ -8,7 +8,7 @@ import numpy as np
 
 from chainps import _native
 from chainps._arguments import convert_timeout, decode_values
-from chainps.errors import ConflictError, ResourceExhaustedError
+from chainps.errors import ConflictError, Error, ResourceExhaustedError, TimeoutError
 
 # A job has its own steps, which are unrelated to the client's. The nth push of a batch has the job step
 # `base_step + n * STEPS_PER_PUSH`, and the writes to parameters after it have the following ones. Whether a write
@@ -71,6 +71,19 @@ class ProgressRecorder:
         if step != (last_step := self._client.get_last_step()):
             self._unacknowledged_push = _SentPush(job_step, _list_table_ids(pushes), step, last_step)
         pushes.append(self._make_assignment(job_step, self.load_job_step))
+
+    def send_without_step(self, send: Callable[[], None]) -> None:
+        """Sends the last admitted push, whose outcome `last_step` will not show.
+
+        Only a refusal frees its job step for a retry. After a timeout or an interrupt it may still be applied.
+        """
+        sent, self._unacknowledged_push = self._unacknowledged_push, None
+        try:
+            send()
+        except Error as error:
+            if not isinstance(error, TimeoutError):
+                self._unacknowledged_push = sent
+            raise
 
     def _get_unacknowledged_push(self) -> _SentPush | None:
         sent = self._unacknowledged_push

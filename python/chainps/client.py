@@ -2,6 +2,7 @@
 
 import atexit
 import contextlib
+import functools
 import logging
 import os
 import sys
@@ -9,7 +10,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import NoReturn, Protocol, Self, TypeAlias
+from typing import NoReturn, Protocol, Self, TypeAlias, cast
 
 from numpy.typing import ArrayLike
 
@@ -28,6 +29,7 @@ from chainps._command import run_command
 from chainps._interrupts import run_push
 from chainps._push_window import PushWindow
 from chainps._rollback import accept_rollback, get_session
+from chainps._shared_session import BorrowedSession, connect_anonymously, convert_ranks
 from chainps.errors import ArgumentTypeError, ClosedError, ConflictError, Error, InvalidArgumentError, NotFoundError
 from chainps.future import Future
 from chainps.initializers import Initializer, Zeros
@@ -60,6 +62,8 @@ def connect(
     bfloat16: bool = False,
     threads: int | None = None,
     max_pending_steps: int = 0,
+    ranks_per_session: int = 1,
+    local_rank: int | None = None,
 ) -> "Client":
     """Opens a session with the cluster that `cluster_file` describes.
 
@@ -74,7 +78,11 @@ def connect(
         max_pending_steps: If positive, `push` returns before its acknowledgement, and waits only while this many are
             pending. That hides round trips and failovers, and is off because prefetched rows are then stale. See
             docs/pending-steps.md and journal/pending-steps.md.
+        ranks_per_session: This many clients on one machine share the session of their common `worker_id`. Each push
+            waits for one of every rank, and they become one optimizer step, with the gradients of equal ids summed.
+        local_rank: This client's index among those. Rank 0 runs the session, so its `close` waits for the others.
     """
+    ranks_per_session, local_rank = convert_ranks(ranks_per_session, local_rank)
     if worker_id == "":
         raise InvalidArgumentError("worker_id must not be empty; None selects an anonymous worker")
     max_pending_steps = convert_integer("max_pending_steps", max_pending_steps, maximum=2**32 - 1)
@@ -86,11 +94,14 @@ def connect(
         check_type("bfloat16", bfloat16, bool, "a bool"),
         0 if threads is None else convert_integer("threads", threads, minimum=1, maximum=_native.MAX_THREAD_COUNT),
         max_pending_steps,
+        ranks_per_session,
+        local_rank,
     )
     client = Client(
         lambda path: _native.Client.connect(os.fsencode(path), *arguments), cluster_file, worker_id, timeout
     )
     client._is_bfloat16, client.max_pending_steps = bfloat16, max_pending_steps
+    client.ranks_per_session, client.local_rank = ranks_per_session, local_rank
     return client
 
 
@@ -117,6 +128,7 @@ class Client:
         self.cluster_file = Path(cluster_file).absolute()
         self.worker_id = worker_id
         self.max_pending_steps = 0
+        self.ranks_per_session, self.local_rank = 1, 0
         self._initial_step = native.get_last_step()
         self._is_bfloat16 = False
         self._is_auxiliary = False  # Whether `_open_session` has returned this client.
@@ -432,9 +444,19 @@ class Client:
 
     def _get_auxiliary_client(self) -> "Client":
         with self._deferred_write_lock:
-            if self._auxiliary_client is None:
+            if self._auxiliary_client is None and self.ranks_per_session > 1 and not self._is_bfloat16:
+                native = cast(_native.Client, BorrowedSession(get_session(self)))
+                client = self._auxiliary_client = Client(lambda _: native, self.cluster_file, None, self._timeout)
+                client._is_auxiliary = True
+                # A rollback replaces it before this client's session, so it cannot borrow that again.
+                client._connect_session = functools.partial(connect_anonymously, timeout=self._timeout)
+            elif self._auxiliary_client is None:
                 self._auxiliary_client = self._open_session(None)
             return self._auxiliary_client
+
+    def _get_rank_hash(self) -> int:
+        """Unlike the worker's hash, it differs between the ranks of a shared session."""
+        return self._native.get_worker_hash() ^ self.local_rank << 48
 
     def _finish_setups(self, *table_names: str) -> None:
         """Ends the setup of the modules that have any of `table_names`, or by default of all."""
@@ -539,6 +561,10 @@ class Client:
         if window is None and step is None and not is_assignment and not self._is_auxiliary:
             _refuse_push_in_repeated_batch()
         if window is not None and not window.admit_push(pushes, convert_step(step), timeout, is_write):
+            if self.ranks_per_session > 1 and not is_write:  # The other ranks may have parts that are not applied.
+                self._run_push(
+                    lambda receipt: self._native.push([], convert_step(step), convert_timeout(timeout), receipt)
+                )
             return False
         if not is_write:
             self._interrupted_edits.clear()
@@ -561,7 +587,11 @@ class Client:
         if not has_job_step:
             self._assign_without_step(list(parts))
         elif self._admit_push(pushes := list(parts), None, None, is_write=True):
-            self._run_push(lambda receipt: self._native.assign(pushes, None, convert_timeout(None), receipt))
+            if self.ranks_per_session > 1 and (window := self._get_push_window()) is not None:
+                # A step would wait for the other ranks, but rank 0 may write for all of them.
+                window.recorder.send_without_step(lambda: self._assign_without_step(pushes))
+            else:
+                self._run_push(lambda receipt: self._native.assign(pushes, None, convert_timeout(None), receipt))
         self._native.flush(convert_timeout(None))
 
     def _assign_without_step(self, pushes: list["_native.Push"]) -> None:

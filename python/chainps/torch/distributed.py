@@ -265,6 +265,11 @@ class _JoinHookFactory(_WrapperMethod):
                 "join() is not supported when DistributedDataParallel wraps chainps.torch modules, because rank 0 "
                 "pushes for all ranks; wrap only the local layers"
             )
+        if any(p.has_optimizer and p.table.client.ranks_per_session > 1 for p in list_live_parameters()):
+            raise UnsupportedOperationError(
+                "join() is not supported with ranks_per_session, because each step needs every rank; give the ranks "
+                "equally many batches, as chainps.torch.resume() does"
+            )
         hook = type(wrapper).join_hook(wrapper, **kwargs)
         shadow_wrapper = hook.main_hook
 

@@ -69,7 +69,7 @@ class JobStore:
         record.worker_hashes.append(self.table.client._native.get_worker_hash())
         if record.has_remaining_batches() or self.version == 1:  # Otherwise no former rank can push for this job.
             schedule = record.schedules[-1]
-            absent_ids = [worker_id for worker_id in schedule.worker_ids if worker_id not in client_steps]
+            absent_ids = list(set(schedule.worker_ids) - client_steps.keys())  # Ranks may share an id.
             with ThreadPoolExecutor() as executor:
                 client_steps |= zip(absent_ids, executor.map(self._fence_worker, absent_ids), strict=True)
             if self.version == 1:

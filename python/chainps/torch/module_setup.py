@@ -150,7 +150,7 @@ class ModuleSetup:
     def claim_tables(self) -> None:
         """Makes other workers wait for this one's proposal, unless they have claimed the tables themselves."""
         if self.proposal and not self._is_following:
-            claim = encode_integer(CLAIM_ROW, self.client._native.get_worker_hash())
+            claim = encode_integer(CLAIM_ROW, self.client._get_rank_hash())
             if tables := [table for table, status in self.get_statuses().items() if not status.is_initialized]:
                 write_records(self.client, dict.fromkeys(tables, claim))
             self._has_claim = True

@@ -29,7 +29,7 @@ from chainps.torch.module import get_common_client, run_eagerly
 from chainps.torch.optimizer_layout import match_table_names, record_table_names
 from chainps.torch.optimizer_state import load_optimizer_states, save_optimizer_state
 from chainps.torch.parameter import ServerParameter, select_server_parameters
-from chainps.torch.ranks import await_rank_pushes, mark_step
+from chainps.torch.ranks import await_rank_pushes, mark_step, shares_session_with_first_rank
 from chainps.torch.state_copies import StateCopies
 from chainps.torch.writes import forget_loaded_state
 
@@ -234,6 +234,7 @@ def _order_ranks(client: Client, parameters: list[ServerParameter]) -> Iterator[
         dict.fromkeys(p.setup.get_writer_group() if p.has_common_step else p.process_group for p in parameters)
     )
     is_writer = not all(parameter.is_written_by_other_rank() for parameter in parameters)
+    is_writer = is_writer or any(shares_session_with_first_rank(client, group) for group in groups)
     # A rank that has not reached its step must still read the old values, and the first has published its writes.
     _wait_for_ranks(groups)
     if not is_writer:

@@ -109,7 +109,7 @@ def store_placeholders(
 def await_claims(client: Client, row_counts: Mapping[Table, int], *, has_claim: bool) -> dict[Table, TableRecord]:
     """Waits while another worker is about to initialize the tables, or makes progress with it."""
     claim_times, delay_s = _claim_times.setdefault(client, {}), 0.005
-    own_claims = {0, client._native.get_worker_hash(), *(_make_table_claim(client, table) for table in row_counts)}
+    own_claims = {0, client._get_rank_hash(), *(_make_table_claim(client, table) for table in row_counts)}
     while True:
         records = read_records(client, row_counts)
         pending = [record for table, record in records.items() if record.row_count < row_counts[table]]
@@ -129,7 +129,7 @@ def await_turn(table: Table, row_count: int) -> None:
 
 def _make_table_claim(client: Client, table: Table) -> int:
     """Unlike the claims of a rank's load, which expire together, it has its own timeout."""
-    return client._native.get_worker_hash() ^ table._native.get_id()
+    return client._get_rank_hash() ^ table._native.get_id()
 
 
 def run_exclusively(client: Client, name: str, is_due: Callable[[], bool], run: Callable[[Client], None]) -> None:

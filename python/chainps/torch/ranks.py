@@ -34,6 +34,14 @@ def find_wrapper_group() -> "distributed.ProcessGroup | None":
     return groups.pop() if len(groups) == 1 else None
 
 
+def shares_session_with_first_rank(client: Client, group: "distributed.ProcessGroup | None") -> bool:
+    """The ranks of a shared session are consecutive in torch.distributed, in the order of their `local_rank`."""
+    if client.ranks_per_session == 1 or group is None:
+        return False
+    session_start = distributed.get_rank() - client.local_rank
+    return distributed.get_global_rank(group, 0) in range(session_start, session_start + client.ranks_per_session)
+
+
 def publish_rank_worker(client: Client) -> None:
     """Uses the key-value store, because any subset of the ranks may load. It fails only if its host has exited."""
     if has_other_ranks():
