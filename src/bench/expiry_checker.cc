@@ -1,5 +1,7 @@
 #include "bench/expiry_checker.h"
 
+#include "bench/waiting.h"
+
 namespace chainps::bench {
 
 void ExpiryChecker::record_push(uint64_t step, TimePoint start_time) {

@@ -120,7 +120,7 @@ class AlterationOptions {
   /// An option that the table's optimizer would ignore is an error.
   template <class Value, class Field>
   CLI::Option* add_hyperparameter(const std::string& name, Field Optimizer::* field,
-                                  const std::vector<OptimizerKind>& kinds, std::function<Field(Value)> convert) {
+                                  const std::vector<OptimizerKind>& kinds, const std::function<Field(Value)>& convert) {
     std::vector<std::string_view> names(kinds.size());
     std::ranges::transform(kinds, names.begin(), get_optimizer_name);
     return add_edit<Value>(

@@ -18,11 +18,13 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "cached_requests_expired",
                             "catch_up",
                             "checked_checkpoint",
+                            "checked_churn_rows",
                             "commit_spans_entries",
                             "compaction",
                             "copy_abandoned",
                             "copy_delayed",
                             "copy_queue_drained",
+                            "definition_adopted",
                             "duplicate_fragment",
                             "durable_catch_up",
                             "early_suspicion",
@@ -127,7 +129,8 @@ INSTANTIATE_TEST_SUITE_P(
                     "restore_beyond_cut", "stop_drops_joiner_log", "catch_up_keeps_stale_entry",
                     "catch_up_keeps_stale_suffix", "catch_up_skips_queued_entry", "replay_log_has_gap",
                     "oldest_cached_request", "no_synced_epoch", "drop_by_name", "creation_ignores_drops",
-                    "connected_session_expires", "no_restore_acknowledgement"),
+                    "connected_session_expires", "no_restore_acknowledgement", "lose_deletion",
+                    "skip_row_behind_cursor", "apply_with_latest_definition", "push_mixes_definitions"),
     [](const auto& test) { return test.param; });
 
 TEST_P(SeededBug, IsCaught) {
