@@ -1,0 +1,145 @@
+#include <set>
+
+#include "base/test_hooks.h"
+#include "cluster/operator_actions.h"
+#include "cluster/power.h"
+#include "scenarios/scenario.h"
+#include "session/listing_calls.h"
+
+namespace chainps::simulation {
+namespace {
+
+constexpr Duration kTtl = 5s;
+const SimulationOptions kLifecycleOptions{.cluster = {.server_count = 4, .spare_count = 2, .range_count = 2},
+                                          .workload = {.worker_count = 1}};
+
+/// Pushes each id of a table with a ttl_s once, and checks each listing against the times of those pushes.
+class ExpiringTable {
+ public:
+  explicit ExpiringTable(Scenario& scenario) : scenario_(scenario), worker_(scenario.open_worker("expiring")) {
+    const TableSpec spec{.name = "expiring", .dim = 4, .row_policy = {.ttl_s = to_seconds(kTtl)}};
+    scenario.wait_for_success(
+        worker_.request_tables(TableAction::kCreate, spec, [this](const TableRecord& table) { table_ = table; }));
+  }
+
+  void churn_for(Duration duration) {
+    for (const TimePoint end_time = get_time() + duration; get_time() < end_time; scenario_.scheduler.run_for(150ms)) {
+      ScratchRows rows{&table_};
+      for (int count = 0; count < 20; ++count) {
+        rows.ids.push_back(rows_.size());
+        rows_.push_back({get_time()});
+      }
+      scenario_.wait_for_success(worker_.push({}, rows));
+      check_rows();
+    }
+  }
+
+  /// Returns the number of rows.
+  size_t check_rows() {
+    std::vector<uint64_t> ids;
+    std::optional<Status> status;
+    scenario_.wait_for_success(worker_.flush());
+    worker_.get_session().run_range_call<ListIdsCall>([&](const Status& result) { status = result; }, table_.id, ids);
+    scenario_.wait_until("the listing", [&] { return status.has_value(); });
+    const std::set listed_ids(ids.begin(), ids.end());
+    for (uint64_t id = 0; id < rows_.size(); ++id) {
+      const bool exists = listed_ids.contains(id);
+      if (exists && rows_[id].has_expired) throw Violation("expiry: row {} has returned", id);
+      if (!exists && get_time() < rows_[id].push_time + kTtl + downtime_)
+        throw Violation("expiry: row {} of {} is gone", id, format_time(rows_[id].push_time));
+      rows_[id].has_expired = !exists;
+    }
+    return listed_ids.size();
+  }
+
+  /// Applies to all rows, so call it before the first has expired.
+  void add_downtime(Duration duration) { downtime_ += duration; }
+
+ private:
+  struct Row {
+    TimePoint push_time;
+    bool has_expired = false;
+  };
+
+  [[nodiscard]] TimePoint get_time() const { return scenario_.scheduler.get_time(); }
+
+  Scenario& scenario_;
+  Worker& worker_;
+  TableRecord table_;
+  std::vector<Row> rows_;  // By id.
+  Duration downtime_{};
+};
+
+void churn_through_failures(Scenario& scenario) {
+  ExpiringTable table(scenario);
+  table.churn_for(kTtl + 2s);
+  for (const ChainPosition position : {kHead, kTail}) {
+    scenario.get_member(position).crash();
+    table.churn_for(2s);
+    scenario.wait_for_repair();
+  }
+  scenario.wait_until(
+      "a split", [&] { return try_split_range(scenario, scenario.get_range().arc.first + (RingPosition{1} << 60)); });
+  table.churn_for(2s);
+  scenario.scheduler.run_for(kTtl + 3s);
+  if (const size_t row_count = table.check_rows()) throw Violation("expiry: {} rows remain", row_count);
+}
+
+TEST(RowLifecycle, RowsExpireOnTimeThroughFailoversCopiesAndASplit) {
+  run_scenario(kLifecycleOptions, churn_through_failures, 5);
+}
+
+TEST(RowLifecycle, TheCheckCatchesEarlyExpiry) {
+  set_seeded_bug("expire_early");
+  Scenario scenario(kLifecycleOptions, 1, /*is_traced=*/false);
+  scenario.start();
+  EXPECT_THROW(churn_through_failures(scenario), Violation);
+  set_seeded_bug("");
+}
+
+TEST(RowLifecycle, DowntimeDoesNotCount) {
+  SimulationOptions options = kLifecycleOptions;
+  options.cluster.durability = Durability::kDisk;
+  const auto script = [](Scenario& scenario) {
+    ExpiringTable table(scenario);
+    table.churn_for(1s);
+    cut_power(scenario.cluster, scenario.scheduler.get_random());
+    scenario.scheduler.run_for(4 * kTtl);
+    table.add_downtime(4 * kTtl);
+    restore_power(scenario.cluster);
+    EXPECT_GT(table.check_rows(), 0);
+    scenario.wait_for_repair();
+    scenario.scheduler.run_for(kTtl + 3s);
+    EXPECT_EQ(table.check_rows(), 0);
+  };
+  run_scenario(options, script, 3);
+}
+
+TEST(RowLifecycle, AnAlterationOfADeadWorkerTakesEffectEverywhereOrNowhere) {
+  for (const FrameFilter& filter : {match_frames(FrameType::kTableRequest), match_frames(Operation::kCreateTable)}) {
+    const auto script = [&](Scenario& scenario) {
+      TableRecord table;
+      const auto store_table = [&](const TableRecord& record) { table = record; };
+      Worker& worker = scenario.open_worker("operator");
+      scenario.wait_for_success(worker.request_tables(TableAction::kCreate, {"item", 1}, store_table));
+      scenario.hold_frames(worker, scenario.get_member(kHead));
+      worker.request_tables(TableAction::kAlter, {"item"}, store_table, {.row_policy = RowPolicy{.ttl_s = 60}});
+      scenario.wait_for_delivery(filter);
+      worker.crash(CrashKind::kPowerLoss);
+      for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.restart_manager(index);
+      scenario.scheduler.run_for(5s);
+
+      scenario.wait_for_success(
+          scenario.open_worker("reader").request_tables(TableAction::kGet, {"item"}, store_table));
+      for (const RangeConfig& range : scenario.cluster.get_map().ranges) {
+        const TableSet& tables =
+            scenario.cluster.get_server(range.members.front()).find_role(range)->get_log()->get_state().tables;
+        EXPECT_EQ(tables.find_table(table.id) != nullptr ? tables.get_version(table.id) : 0, table.get_version());
+      }
+    };
+    run_scenario({.cluster = {.range_count = 2}, .workload = {.worker_count = 0}}, script, 5);
+  }
+}
+
+}  // namespace
+}  // namespace chainps::simulation
