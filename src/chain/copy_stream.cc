@@ -163,9 +163,13 @@ std::optional<size_t> CopyStream::send_chunk(size_t byte_limit, uint64_t chunk_n
 void CopyStream::handle_echo(const Buffer& echo) {
   const auto& header = get_header<ChainHeader>(echo);
   if (!awaits_promotion_) echoed_index_ = std::clamp(header.index, echoed_index_, sent_index_);
-  if (const auto chunk_number = decode_value<uint64_t>(get_chain_body(echo).get_bytes()); chunk_number && window_) {
+  if (const auto body = decode_value<StreamEcho>(get_chain_body(echo).get_bytes()); body && window_) {
+    if (body->resumed_cursor) {
+      scan_.skip_to(*body->resumed_cursor);
+      copy_delay_ = {};  // No former member was going to replace this joiner in the previous epoch either.
+    }
     window_->record_busy_time(transport_.get_thread_times().busy_time, transport_.get_time());
-    window_->record_echo(*chunk_number, transport_.get_time());
+    window_->record_echo(body->chunk_number, transport_.get_time());
   }
 }
 

@@ -8,13 +8,14 @@
 namespace chainps {
 
 Joiner::Joiner(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog>& former_log,
-               JoinerLog& joiner_log)
+               JoinerLog& joiner_log, std::unique_ptr<RangeLog> partial_copy)
     : server_(server),
       config_(config),
       former_log_(former_log),
       joiner_log_(joiner_log),
       tail_(server.acquire_link(config, config.members.back(), LinkDirection::kUpstream)),
-      echo_timer_(server.transport, [this] { send_echo(); }) {}
+      echo_timer_(server.transport, [this] { send_echo(); }),
+      partial_copy_(std::move(partial_copy)) {}
 
 Joiner::~Joiner() {
   if (copy_ && !is_caught_up_ && !is_copy_abandoned_) log_copy_end("was interrupted");
@@ -22,6 +23,41 @@ Joiner::~Joiner() {
 
 std::unique_ptr<RangeLog> Joiner::release_log() {
   return is_caught_up_ ? std::move(uses_former_member_ ? former_log_ : copy_) : nullptr;
+}
+
+std::unique_ptr<RangeLog> Joiner::release_partial_copy() {
+  if (is_copy_abandoned_ || uses_former_member_) return nullptr;
+  if (partial_copy_ || !copy_) return std::move(partial_copy_);
+  if (!is_caught_up_) log_copy_end("continues in the next epoch");
+  is_caught_up_ = false;
+  catch_up_.reset();
+  copy_->set_persistence(nullptr);
+  // An entry may commit a staged fragment that has not arrived: see FragmentBacklog.
+  if (!has_all_fragments_) copy_->discard_retained_entries();
+  return std::move(copy_);
+}
+
+void Joiner::resume_partial_copy(LogIndex index) {
+  if (!partial_copy_ || !copy_) return;
+  // Only the entries up to the start of this stream are known to be acknowledged.
+  partial_copy_->apply_entries(copy_->get_applied_index());
+  partial_copy_->discard_retained_entries();
+  // The previous tail may have applied more than this one.
+  if (index < partial_copy_->get_applied_index()) return record_probe("partial_copy_is_ahead");
+  const std::unique_ptr<RangeLog> partial_copy = std::move(partial_copy_);
+  copy_->apply_entries(partial_copy->get_applied_index());
+  TableSet& tables = copy_->get_state().tables;
+  TableSet& partial_tables = partial_copy->get_state().tables;
+  const RowCursor cursor = partial_tables.get_copy_cursor().value_or(kEndCursor);
+  if (copy_->get_applied_index() != partial_copy->get_applied_index() ||
+      cursor <= tables.get_copy_cursor().value_or(kEndCursor)) {
+    return;
+  }
+  record_probe("copy_resumed");
+  tables.swap_rows(partial_tables);
+  tables.set_copy_cursor(cursor);
+  resumed_cursor_ = cursor;
+  echo_timer_.fire_within(0s);
 }
 
 void Joiner::log_copy_end(std::string_view outcome) const {
@@ -45,10 +81,17 @@ void Joiner::handle_link_frame(Link& link, Buffer frame) {
       (type == FrameType::kStreamChunk || type == FrameType::kStreamReplay || type == FrameType::kStreamEnd))
     return;
   if (catch_up_ && type == FrameType::kStreamEnd) return continue_catch_up();
+  if (type == FrameType::kStreamApply || type == FrameType::kStreamChunk || type == FrameType::kStreamEnd) {
+    has_all_fragments_ = true;
+  }
+  if (type == FrameType::kStreamApply) resume_partial_copy(get_header<ChainHeader>(frame).index);
   CHAINPS_CHECK(load_stream_message(frame, server_.memory, uses_former_member_ ? former_log_ : copy_) ||
                 get_log() == nullptr);
   if (get_log() == nullptr) return;
   switch (type) {
+    case FrameType::kStreamBegin:
+      resume_partial_copy(get_log()->get_applied_index());
+      break;
     case FrameType::kRequest:
       record_frame(frame);
       if (catch_up_) catch_up_->queue_entry(frame);
@@ -117,6 +160,7 @@ void Joiner::continue_catch_up() {
 void Joiner::finish_copy() {
   CHAINPS_CHECK(!is_copy_abandoned_);  // It lacks rows, so it must never become a member.
   has_all_rows_ = true;
+  partial_copy_.reset();
   server_.attach_persistence(*get_log(), config_.arc);
   if (LogPersistence* persistence = get_log()->get_persistence()) {
     persistence->record_epoch(config_.epoch);
@@ -167,6 +211,7 @@ void Joiner::abandon_copy() {
                 usage.used_bytes, usage.limit_bytes, usage.describe_remedy());
   is_copy_abandoned_ = true;
   catch_up_.reset();
+  partial_copy_.reset();
   TableSet& tables = get_log()->get_state().tables;
   while (!tables.get_tables().empty()) tables.drop_table(tables.get_tables().rbegin()->first);
   server_.report_timer.fire_within(0s);
@@ -200,9 +245,8 @@ void Joiner::send_echo() {
   if (!has_all_rows_ && !is_copy_abandoned_) check_memory();
   echoed_index_ = std::max(echoed_index_, get_safe_index());
 
-  Buffer echo = ChainMessageBuilder{config_.id, config_.epoch}.build_message(
-      FrameType::kStreamEcho, echoed_index_, std::as_bytes(std::span(&echoed_chunk_number_, 1)));
-  tail_->send_frame(std::move(echo));
+  tail_->send_frame(
+      build_echo_message({config_.id, config_.epoch}, echoed_index_, {echoed_chunk_number_, resumed_cursor_}));
 }
 
 }  // namespace chainps

@@ -14,11 +14,14 @@ namespace chainps {
 /// If its rows do not fit in memory, it abandons the copy and asks to be replaced.
 ///
 /// If the tail sends its ReplayLog instead of the rows, a CatchUp updates `former_log`, which then replaces the copy.
+///
+/// Each epoch has a new stream, but the rows of `partial_copy`, from the previous epoch, are kept. Once both copies
+/// have applied the same entries, the new one takes those rows, and its echoes make the tail skip them.
 class Joiner final : public Role {
  public:
   /// `config`, `former_log` and `joiner_log` outlive the role.
   Joiner(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog>& former_log,
-         JoinerLog& joiner_log);
+         JoinerLog& joiner_log, std::unique_ptr<RangeLog> partial_copy);
   ~Joiner() override;
   Joiner(const Joiner&) = delete;
   Joiner& operator=(const Joiner&) = delete;
@@ -28,8 +31,11 @@ class Joiner final : public Role {
   [[nodiscard]] ReplicaPhase get_phase() const override;
   [[nodiscard]] RangeLog* get_log() const override { return uses_former_member_ ? former_log_.get() : copy_.get(); }
   std::unique_ptr<RangeLog> release_log() override;
+  std::unique_ptr<RangeLog> release_partial_copy() override;
 
  private:
+  /// Call it before `copy_` applies entries beyond `index`.
+  void resume_partial_copy(LogIndex index);
   void record_frame(const Buffer& frame);
   void count_frame(const Buffer& frame) const;
   void handle_replay_message(const Buffer& message);
@@ -55,6 +61,8 @@ class Joiner final : public Role {
   TimePoint start_time_ = server_.transport.get_time();
   std::string source_name_ = server_.map.format_names({config_.members.back()});
   std::unique_ptr<RangeLog> copy_;
+  std::unique_ptr<RangeLog> partial_copy_;
+  std::optional<RowCursor> resumed_cursor_;
   std::optional<CatchUp> catch_up_;
   Timer catch_up_timer_{server_.transport, [this] { continue_catch_up(); }};
   bool uses_former_member_ = false;
@@ -65,6 +73,7 @@ class Joiner final : public Role {
   uint64_t echoed_chunk_number_ = 0;
   std::optional<TimePoint> memory_deadline_;  // Set while the copy waits for memory.
   bool is_copy_abandoned_ = false;
+  bool has_all_fragments_ = false;
   bool has_all_rows_ = false;
   bool is_caught_up_ = false;
 };

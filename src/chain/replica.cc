@@ -184,6 +184,11 @@ void Replica::start_epoch(const RangeConfig& config) {
   if (!config.has_member(server_.id)) leave_chain();
   if (head_ == nullptr && config.epoch > kFirstEpoch)
     owner_connect_deadline_ = server_.transport.get_time() + kOwnerSilenceTimeout;
+  // Invariant: a copy continues only while its joiner is in the acknowledgement path of every epoch. Each entry that
+  // the range has applied is then the one that the joiner holds at that index.
+  const bool continues_copy =
+      role_ && config.has_joiner(server_.id) && config.epoch == config_.epoch + 1 && config.arc == config_.arc;
+  std::unique_ptr<RangeLog> partial_copy = continues_copy ? role_->release_partial_copy() : nullptr;
   end_role(keeps_log);
   // Only a map that etcd has lost can have dropped the replica of a former member. A rebuild that needs it then fails.
   CHAINPS_CHECK(idle_log_ || !config.has_member(server_.id));
@@ -202,10 +207,10 @@ void Replica::start_epoch(const RangeConfig& config) {
               config.epoch, get_role_name(config, server_.id), server_.map.format_names(config.members),
               server_.map.format_names(config.joiners));
   }
-  role_ = create_role();  // The old role holds its links until the new one has acquired them.
+  role_ = create_role(std::move(partial_copy));  // The old role holds its links until the new one has acquired them.
 }
 
-std::unique_ptr<Role> Replica::create_role() {
+std::unique_ptr<Role> Replica::create_role(std::unique_ptr<RangeLog> partial_copy) {
   if (config_.has_member(server_.id)) {
     if (config_.is_synced() && idle_log_->get_persistence() == nullptr) {
       idle_log_->set_persistence(
@@ -217,7 +222,7 @@ std::unique_ptr<Role> Replica::create_role() {
     return member;
   }
   if (config_.has_joiner(server_.id) && !config_.members.empty()) {
-    return std::make_unique<Joiner>(server_, config_, idle_log_, joiner_log_);
+    return std::make_unique<Joiner>(server_, config_, idle_log_, joiner_log_, std::move(partial_copy));
   }
   // A server that an operator has removed may be alive, but the map no longer lists it as a former member.
   if (!config_.rebuild || server_.map.is_removed(server_.id)) return nullptr;

@@ -66,7 +66,7 @@ class Replica {
   void start_epoch(const RangeConfig& config);
   void start_replay_log(Epoch first_epoch);
   [[nodiscard]] bool is_replay_log_useful(const RangeLog& log) const;
-  std::unique_ptr<Role> create_role();
+  std::unique_ptr<Role> create_role(std::unique_ptr<RangeLog> partial_copy);
 
   const ServerContext& server_;
   RangeConfig config_;

@@ -26,6 +26,8 @@ class Role : public LinkObserver {
   [[nodiscard]] virtual RangeLog* get_log() const = 0;
   /// Ends the role and returns its replica, or null if that is incomplete.
   virtual std::unique_ptr<RangeLog> release_log() = 0;
+  /// Ends a joiner's role, and returns the copy that its next epoch can continue, or null.
+  virtual std::unique_ptr<RangeLog> release_partial_copy() { return nullptr; }
 };
 
 }  // namespace chainps

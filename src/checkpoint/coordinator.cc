@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/test_hooks.h"
 
 namespace chainps {
 namespace {
@@ -12,9 +13,37 @@ using Peer = CheckpointTaskPoller::Peer;
 constexpr Duration kCoordinatorTickInterval = 5ms;
 constexpr uint64_t kTicksPerMapRequest = 20;
 constexpr uint64_t kTicksPerMergeSuspension = 50;
+/// How long a scan waits for the managers to evict a server whose task has failed.
+constexpr Duration kEvictionTimeout = 2s;
+
+using WritersByRange = std::map<std::pair<RangeId, Arc>, std::vector<ServerId>>;
+
+/// A range keeps its `previous` writers while they all remain members.
+std::vector<ServerId> choose_writers(const RangeConfig& range, const WritersByRange& previous, bool is_shared) {
+  const auto found = previous.find({range.id, range.arc});
+  if (found != previous.end() &&
+      std::ranges::all_of(found->second, std::bind_front(&RangeConfig::has_member, &range))) {
+    return found->second;
+  }
+  if (!previous.empty()) record_probe("checkpoint_range_reassigned");
+  return {range.members.begin(), is_shared && !range.members.empty() ? range.members.begin() + 1 : range.members.end()};
+}
 
 /// Every thread of every available server takes part, so that a repair during the attempt does not end it.
-std::vector<Peer> assign_ranges(const ClusterMap& map, CheckpointId id, const CheckpointOptions& options) {
+std::vector<Peer> plan_tasks(const ClusterMap& map, CheckpointId id, const CheckpointOptions& options,
+                             std::span<const Peer> previous_peers) {
+  WritersByRange previous_writers;
+  for (const Peer& peer : previous_peers) {
+    for (const RangeAssignment& range : peer.request.ranges) {
+      previous_writers[{range.range, range.arc}].push_back(peer.server.id);
+    }
+  }
+  std::map<ServerId, std::vector<const RangeConfig*>> ranges_by_writer;
+  for (const RangeConfig& range : map.ranges) {
+    for (const ServerId writer : choose_writers(range, previous_writers, options.is_shared)) {
+      ranges_by_writer[writer].push_back(&range);
+    }
+  }
   std::vector<Peer> peers;
   for (const auto& server : map.servers) {
     if (!server.is_available()) continue;
@@ -25,9 +54,8 @@ std::vector<Peer> assign_ranges(const ClusterMap& map, CheckpointId id, const Ch
     for (uint32_t thread_index = 0; thread_index < info.thread_count; ++thread_index) {
       peers.push_back({info, thread_index, {id, info.id, CheckpointPhase::kScan, options.directory}});
     }
-    for (const RangeConfig& range : map.ranges) {
-      if (!range.has_member(info.id) || (options.is_shared && range.members.front() != info.id)) continue;
-      peers[first_index + range.get_thread_index(info)].request.ranges.push_back({range.id, range.arc});
+    for (const RangeConfig* range : ranges_by_writer[info.id]) {
+      peers[first_index + range->get_thread_index(info)].request.ranges.push_back({range->id, range->arc});
     }
   }
   return peers;
@@ -91,18 +119,40 @@ CheckpointCoordinator::CheckpointCoordinator(Transport& transport, const std::ve
 void CheckpointCoordinator::start_scan(const OpenSessionResponse& response) {
   const Status status = response.status.is_ok() ? validate_successor_map({}, response.map) : response.status;
   if (!status.is_ok()) return finish_attempt(status);
-  initial_map_ = response.map;
+  scan_map_ = response.map;
   router_ = std::make_unique<Router>(
-      transport_, initial_map_, RouterOptions{.managers = &managers_, .handle_failure = [this](const Status& failure) {
-                                                finish_attempt(failure);
-                                              }});
-  tasks_ = std::make_unique<CheckpointTaskPoller>(transport_, assign_ranges(initial_map_, manifest_.id, options_));
+      transport_, scan_map_, RouterOptions{.managers = &managers_, .handle_failure = [this](const Status& failure) {
+                                             finish_attempt(failure);
+                                           }});
+  tasks_ = std::make_unique<CheckpointTaskPoller>(transport_);
+  assign_ranges();
   handle_tick();
+}
+
+void CheckpointCoordinator::assign_ranges() {
+  scan_map_ = router_->get_routes().get_map();
+  tasks_->set_peers(plan_tasks(scan_map_, manifest_.id, options_, tasks_->get_peers()));
+  for (const Peer& peer : tasks_->get_peers()) {
+    for (const RangeAssignment& range : peer.request.ranges) {
+      assigned_names_.insert(get_range_file_name(manifest_.id, {range.range, peer.server.id, peer.server.name}));
+    }
+  }
+}
+
+Status CheckpointCoordinator::check_tasks() {
+  const Status& status = tasks_->get_status();
+  if (status.code != StatusCode::kUnavailable || !is_scanning()) {
+    failure_time_.reset();
+    return status;
+  }
+  if (!failure_time_) failure_time_ = transport_.get_time();
+  return transport_.get_time() < *failure_time_ + kEvictionTimeout ? Status{} : status;
 }
 
 void CheckpointCoordinator::handle_tick() {
   const bool is_publishing = phase_ == CheckpointPhase::kPublish;
-  for (const Status& status : {check_map(), tasks_->get_status()}) {
+  if (is_scanning() && router_->get_routes().get_map().version != scan_map_.version) assign_ranges();
+  for (const Status& status : {check_map(), check_tasks()}) {
     if (!status.is_ok() && !is_publishing) return finish_attempt(status);
   }
   tick_timer_.fire_within(kCoordinatorTickInterval);
@@ -111,7 +161,8 @@ void CheckpointCoordinator::handle_tick() {
   if (barrier_ && phase_ <= CheckpointPhase::kSync && ++cut_tick_count_ % kTicksPerMergeSuspension == 0)
     suspend_merging();
   if (is_publishing) return check_publication();
-  if (tasks_->is_phase_done() && !std::exchange(is_between_phases_, true)) finish_phase();
+  if (tasks_->is_phase_done() && tasks_->get_status().is_ok() && !std::exchange(is_between_phases_, true))
+    finish_phase();
 }
 
 // The cut cannot divide merged pushes, and a barrier suspends merging for only a second.
@@ -123,14 +174,14 @@ void CheckpointCoordinator::suspend_merging() {
 
 Status CheckpointCoordinator::check_map() {
   const ClusterMap& map = router_->get_routes().get_map();
-  const auto is_task = [this](ServerId server) { return initial_map_.is_available(server); };
+  const auto is_task = [this](ServerId server) { return scan_map_.is_available(server); };
   for (const RangeConfig& range : map.ranges) {
     if (range.is_lost) return make_status(StatusCode::kDataLoss, "range {} is lost", to_underlying(range.id));
     if (range.members.empty() || !std::ranges::all_of(range.members, is_task)) {
       return make_status(StatusCode::kUnavailable, "range {} is being repaired or moved", to_underlying(range.id));
     }
   }
-  if (!std::ranges::equal(map.ranges, initial_map_.ranges, {}, &RangeConfig::arc, &RangeConfig::arc))
+  if (!std::ranges::equal(map.ranges, scan_map_.ranges, {}, &RangeConfig::arc, &RangeConfig::arc))
     return {StatusCode::kUnavailable, "a range has split"};
   for (const Peer& peer : tasks_->get_peers()) {
     if (!map.is_available(peer.server.id))
@@ -168,7 +219,7 @@ Completion CheckpointCoordinator::continue_with_phase(CheckpointPhase phase) {
     if (!status.is_ok()) return finish_attempt(status);
     start_phase(phase, [this](Peer& peer) {
       for (RangeAssignment& range : peer.request.ranges) {
-        const auto range_index = static_cast<uint32_t>(initial_map_.find_range_index(range.arc.first));
+        const auto range_index = static_cast<uint32_t>(scan_map_.find_range_index(range.arc.first));
         range.barrier_index = router_->get_routes().get_route(range_index).progress.highest_index;
       }
     });
@@ -181,19 +232,19 @@ void CheckpointCoordinator::build_manifest(const TableResponse& catalog) {
   }
   manifest_.tables = list_saved_tables(catalog.tables, tasks_->get_peers());
   for (TableRecord& table : manifest_.tables) table.shorten_history();  // A restore stores them in one etcd record.
-  manifest_.ranges.resize(initial_map_.ranges.size());
+  manifest_.ranges.resize(scan_map_.ranges.size());
   std::set<WorkerId> active_workers;
   for (const Peer& peer : tasks_->get_peers()) {
     active_workers.insert(peer.response.active_workers.begin(), peer.response.active_workers.end());
     for (size_t index = 0; index < peer.request.ranges.size(); ++index) {
-      const size_t range_index = initial_map_.find_range_index(peer.request.ranges[index].arc.first);
+      const size_t range_index = scan_map_.find_range_index(peer.request.ranges[index].arc.first);
       manifest_.ranges[range_index].push_back(peer.response.files.at(index));
     }
   }
   manifest_.active_workers.assign(active_workers.begin(), active_workers.end());
-  record_source_map(initial_map_, manifest_.source);
+  record_source_map(scan_map_, manifest_.source);
   if (options_.check_files) {
-    if (const Status status = options_.check_files(initial_map_, manifest_); !status.is_ok())
+    if (const Status status = options_.check_files(scan_map_, manifest_); !status.is_ok())
       return finish_attempt(status);
   }
   if (options_.before_publication) options_.before_publication();
@@ -202,8 +253,12 @@ void CheckpointCoordinator::build_manifest(const TableResponse& catalog) {
 
 void CheckpointCoordinator::publish_manifest() {
   const Buffer manifest_file = encode_manifest_file(manifest_);
+  for (const std::vector<RangeFile>& files : manifest_.ranges) {
+    for (const RangeFile& file : files) assigned_names_.erase(get_range_file_name(manifest_.id, file));
+  }
   start_phase(CheckpointPhase::kPublish, [&](Peer& peer) {
     if (peer.thread_index != 0) return;
+    peer.request.abandoned_names.assign(assigned_names_.begin(), assigned_names_.end());
     peer.request.manifest_byte_count = manifest_file.size();
     peer.unsent_manifest = manifest_file;
   });

@@ -23,7 +23,8 @@ struct CheckpointOptions {
 
 /// One attempt to write a checkpoint that holds whole pushes, while training continues:
 ///
-///  1. Each range is scanned into a file, which also receives the range's log entries from then on.
+///  1. Each range is scanned into a file, which also receives the range's log entries from then on. If
+///     a server fails or a range moves or splits meanwhile, only the ranges that have lost a file are scanned again.
 ///  2. After a sync, each file gets a stop mark. The cut is each worker's highest commit at any mark.
 ///  3. A push in the cut is staged on all its ranges by now, so after a barrier the files hold it. They are synced.
 ///  4. Every server promises to keep its files. The checkpoint is then complete, whichever server fails afterwards.
@@ -36,8 +37,8 @@ class CheckpointCoordinator {
   /// Aborts an unfinished attempt.
   ~CheckpointCoordinator() { finish_attempt({StatusCode::kCancelled}); }
 
-  /// Set once the attempt has ended. kUnavailable means that a server has failed or a range has moved or split,
-  /// or that a table was dropped during the cut.
+  /// Set once the attempt has ended. kUnavailable means that a server has failed or a range has moved or split
+  /// after the scan, or that a table was dropped during the cut.
   [[nodiscard]] const std::optional<Status>& get_outcome() const { return outcome_; }
   [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
   /// Changes while the attempt makes progress.
@@ -46,6 +47,10 @@ class CheckpointCoordinator {
 
  private:
   void start_scan(const OpenSessionResponse& response);
+  /// Gives the ranges of the newest map to the threads that are to scan them.
+  void assign_ranges();
+  [[nodiscard]] bool is_scanning() const { return phase_ == CheckpointPhase::kScan && !is_between_phases_; }
+  [[nodiscard]] Status check_tasks();
   void handle_tick();
   void suspend_merging();
   [[nodiscard]] Status check_map();
@@ -62,7 +67,9 @@ class CheckpointCoordinator {
   CheckpointOptions options_;
   ManagerCaller managers_;
   uint64_t catalog_call_id_ = 0;
-  ClusterMap initial_map_;
+  ClusterMap scan_map_;                    // Of the last assignment.
+  std::set<std::string> assigned_names_;   // Of all files that were ever assigned.
+  std::optional<TimePoint> failure_time_;  // Of a task whose server is still in the map.
   std::unique_ptr<Router> router_;
   std::unique_ptr<RangeCall> barrier_;
   std::unique_ptr<RangeCall> merge_suspension_;

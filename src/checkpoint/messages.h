@@ -21,6 +21,8 @@ struct RangeAssignment {
   RangeId range{};
   Arc arc;
   LogIndex barrier_index{};  // kStop and kSync wait until the replica has applied it.
+
+  bool operator==(const RangeAssignment&) const = default;
 };
 
 /// A server abandons a checkpoint after this long without a request, and a coordinator without a response.
@@ -33,10 +35,11 @@ struct CheckpointRequest {
   ServerId server{};
   CheckpointPhase phase{};
   std::string directory;
-  std::vector<RangeAssignment> ranges;  // The same ranges in every phase.
+  std::vector<RangeAssignment> ranges;  // They change only during kScan.
   // In kPublish requests to a thread that is to write the manifest, which can be larger than a request:
   uint64_t manifest_byte_count = 0;
-  std::vector<std::byte> manifest_part;  // The next bytes of the file.
+  std::vector<std::byte> manifest_part;      // The next bytes of the file.
+  std::vector<std::string> abandoned_names;  // Range files of failed servers, to be removed afterwards.
 };
 
 struct CheckpointResponse {

@@ -1,6 +1,7 @@
 #include "checkpoint/task.h"
 
 #include <numeric>
+#include <ranges>
 #include <set>
 
 #include "base/error.h"
@@ -8,12 +9,14 @@
 namespace chainps {
 namespace {
 constexpr Duration kStepRetryDelay = 500us;
-}
+constexpr Duration kAssignmentRetryDelay = 5ms;
+}  // namespace
 
 CheckpointTask::CheckpointTask(const CheckpointContext& context, CheckpointStore& store, CheckpointRequest request)
     : context_(context),
       store_(store),
       request_(std::move(request)),
+      writers_(request_.ranges.size()),
       step_timer_(context.transport, [this] { take_step(); }) {}
 
 void CheckpointTask::start() {
@@ -43,12 +46,42 @@ void CheckpointTask::start_phase() {
   step_timer_.fire_within(0s);
 }
 
+void CheckpointTask::assign_ranges(std::vector<RangeAssignment> ranges) {
+  const auto is_broken = [this](size_t index) {
+    return writers_[index] && !writers_[index]->can_continue(find_log(request_.ranges[index]));
+  };
+  if (ranges == request_.ranges && std::ranges::none_of(std::views::iota(size_t{0}, ranges.size()), is_broken)) return;
+  std::vector<std::unique_ptr<RangeWriter>> writers(ranges.size());
+  for (size_t index = 0; index < writers_.size(); ++index) {
+    const auto found = std::ranges::find(ranges, request_.ranges[index]);
+    if (found == ranges.end() || is_broken(index)) {
+      remove_file(index);
+    } else {
+      writers[found - ranges.begin()] = std::move(writers_[index]);
+    }
+  }
+  request_.ranges = std::move(ranges);
+  writers_ = std::move(writers);
+  if (!is_waiting_for_disk_) start_phase();
+}
+
+void CheckpointTask::remove_file(size_t index) {
+  if (!std::exchange(writers_[index], nullptr)) return;
+  store_.remove_file(locate_file(get_range_file_name(request_.id, describe_file(index))));
+}
+
 void CheckpointTask::take_step() {
   if (!status_.is_ok() || unfinished_indexes_.empty()) return;
   const bool is_scanning = request_.phase == CheckpointPhase::kScan;
   if (is_scanning && count_queued_bytes() >= context_.limits.window_bytes)
     return step_timer_.fire_within(kStepRetryDelay);
-  const bool is_finished = advance_range(unfinished_indexes_.front());
+  // This server may be ahead of the coordinator's map or behind it. The next requests decide.
+  const size_t index = unfinished_indexes_.front();
+  const RangeLog* log = find_log(request_.ranges[index]);
+  if (is_scanning && (log == nullptr || (writers_[index] && !writers_[index]->can_continue(log)))) {
+    return step_timer_.fire_within(kAssignmentRetryDelay);
+  }
+  const bool is_finished = advance_range(index);
   // Ranges are scanned one at a time, because each file receives all its range's pushes from its start to the cut.
   if (!is_finished && !is_scanning) unfinished_indexes_.push_back(unfinished_indexes_.front());
   if (is_finished || !is_scanning) unfinished_indexes_.pop_front();
@@ -58,13 +91,13 @@ void CheckpointTask::take_step() {
 bool CheckpointTask::advance_range(size_t index) {
   const RangeAssignment& assignment = request_.ranges[index];
   RangeLog* log = find_log(assignment);
-  if (index == writers_.size() && log != nullptr) {
+  if (!writers_[index] && log != nullptr) {
     auto file = store_.create_file(locate_file(get_range_file_name(request_.id, describe_file(index))));
     // The servers' logs and etcd may share the disk, and training stops if they cannot write.
     file->leave_free_space();
-    writers_.push_back(std::make_unique<RangeWriter>(assignment.range, *log, std::move(file), cut_));
+    writers_[index] = std::make_unique<RangeWriter>(assignment.range, *log, std::move(file), cut_);
   }
-  if (index >= writers_.size() || !writers_[index]->can_continue(log)) {
+  if (!writers_[index] || !writers_[index]->can_continue(log)) {
     status_ = make_status(StatusCode::kUnavailable, "range {} has moved, split, merged pushes or applied restored rows",
                           to_underlying(assignment.range));
     return false;
@@ -83,6 +116,13 @@ CheckpointResponse CheckpointTask::answer_request(CheckpointRequest request) {
                           request_.directory, count_queued_bytes());
   }
   const std::vector<std::byte> manifest_part = std::exchange(request.manifest_part, {});
+  if (request_.phase == CheckpointPhase::kScan && status_.is_ok()) {
+    if (request.phase == CheckpointPhase::kScan) {
+      assign_ranges(request.ranges);
+    } else if (!is_done()) {
+      status_ = {StatusCode::kUnavailable, "a range has moved or split since its scan"};
+    }
+  }
   if (request.phase > request_.phase && request.ranges.size() == request_.ranges.size() && is_done()) {
     request_ = std::move(request);
     if (request_.phase < CheckpointPhase::kSeal) {
@@ -93,7 +133,7 @@ CheckpointResponse CheckpointTask::answer_request(CheckpointRequest request) {
   }
   if (request_.phase == CheckpointPhase::kPublish) add_manifest_part(manifest_part);
   CheckpointResponse response{.status = status_, .is_done = is_done()};
-  for (const auto& writer : writers_) response.written_bytes += writer->get_records().get_byte_count();
+  for (const auto& writer : writers_) response.written_bytes += writer ? writer->get_records().get_byte_count() : 0;
   response.written_bytes -= count_queued_bytes();
   if (response.is_done) add_results(response);
   return response;
@@ -147,6 +187,9 @@ void CheckpointTask::publish_manifest() {
     self->is_waiting_for_disk_ = false;
     if (!status.is_ok()) return;
     for (const std::string& name : self->stale_names_) self->store_.remove_file(self->locate_file(name));
+    for (const std::string& name : self->request_.abandoned_names) {
+      if (parse_range_file_name(name) == self->request_.id) self->store_.remove_file(self->locate_file(name));
+    }
   };
   store_.publish_file(locate_file(kManifestName), Buffer::copy_from(manifest_file_), finish_phase);
 }
@@ -154,9 +197,7 @@ void CheckpointTask::publish_manifest() {
 bool CheckpointTask::may_be_published() const { return request_.phase >= CheckpointPhase::kSeal; }
 
 void CheckpointTask::remove_files() {
-  for (size_t index = 0; index < writers_.size(); ++index) {
-    store_.remove_file(locate_file(get_range_file_name(request_.id, describe_file(index))));
-  }
+  for (size_t index = 0; index < writers_.size(); ++index) remove_file(index);
 }
 
 RangeLog* CheckpointTask::find_log(const RangeAssignment& assignment) const {
@@ -176,7 +217,7 @@ StoredFile CheckpointTask::locate_file(std::string_view name) const { return {re
 
 size_t CheckpointTask::count_queued_bytes() const {
   size_t byte_count = 0;
-  for (const auto& writer : writers_) byte_count += writer->get_records().get_file().get_queued_bytes();
+  for (const auto& writer : writers_) byte_count += writer ? writer->get_records().get_file().get_queued_bytes() : 0;
   return byte_count;
 }
 

@@ -50,6 +50,9 @@ class CheckpointTask : public std::enable_shared_from_this<CheckpointTask> {
   /// Returns whether the range has finished the current phase.
   bool advance_range(size_t index);
   void start_phase();
+  /// During the scan: keeps the files of `ranges` that can continue, removes the others, and scans what is missing.
+  void assign_ranges(std::vector<RangeAssignment> ranges);
+  void remove_file(size_t index);
   void add_manifest_part(const std::vector<std::byte>& part);
   void publish_manifest();
   void add_results(CheckpointResponse& response) const;
@@ -65,7 +68,7 @@ class CheckpointTask : public std::enable_shared_from_this<CheckpointTask> {
   CheckpointRequest request_;  // The first of the current phase.
   Status status_;
   Cut cut_;
-  std::vector<std::unique_ptr<RangeWriter>> writers_;  // For a prefix of `request_.ranges`.
+  std::vector<std::unique_ptr<RangeWriter>> writers_;  // For each of `request_.ranges`, once its scan has begun.
   std::deque<size_t> unfinished_indexes_;
   std::vector<std::string> stale_names_;
   std::vector<std::byte> manifest_file_;  // The parts that have arrived.

@@ -1,5 +1,7 @@
 #include "checkpoint/task_poller.h"
 
+#include <map>
+
 #include "base/containers.h"
 #include "base/error.h"
 #include "wire/codec.h"
@@ -9,10 +11,26 @@ namespace {
 constexpr Duration kKeepAliveInterval = 250ms;
 }
 
-CheckpointTaskPoller::CheckpointTaskPoller(Transport& transport, std::vector<Peer> peers)
-    : transport_(transport), peers_(std::move(peers)) {
-  for (Peer& peer : peers_)
-    peer.connection = transport.open_connection(make_endpoint(peer.server, peer.thread_index), *this);
+void CheckpointTaskPoller::set_peers(std::vector<Peer> peers) {
+  std::map<std::pair<ServerId, uint32_t>, Peer> previous_peers;
+  for (Peer& peer : peers_) previous_peers[{peer.server.id, peer.thread_index}] = std::move(peer);
+  peers_ = std::move(peers);
+  status_ = {};
+  for (Peer& peer : peers_) {
+    auto previous = previous_peers.extract({peer.server.id, peer.thread_index});
+    if (!previous) {
+      peer.connection = transport_.open_connection(make_endpoint(peer.server, peer.thread_index), *this);
+      continue;
+    }
+    std::vector<RangeAssignment> ranges = std::move(peer.request.ranges);
+    peer = std::move(previous.mapped());
+    if (status_.is_ok()) status_ = peer.status;
+    if (ranges == peer.request.ranges) continue;
+    peer.request.ranges = std::move(ranges);
+    peer.response.is_done = false;
+    peer.is_answer_outdated = peer.unanswered_phase.has_value();
+  }
+  for (const auto& [thread, peer] : previous_peers) transport_.close_connection(peer.connection);
 }
 
 CheckpointTaskPoller::~CheckpointTaskPoller() {
@@ -62,7 +80,10 @@ void CheckpointTaskPoller::handle_frame(ConnectionId connection, Buffer frame) {
   std::optional<CheckpointResponse> response = decode_message<CheckpointResponse>(frame);
   if (!response) return record_failure(peer, {StatusCode::kInvalidArgument, "its response is malformed"});
   if (!response->status.is_ok()) record_failure(peer, response->status);
-  if (std::exchange(peer.unanswered_phase, std::nullopt) == peer.request.phase) peer.response = *std::move(response);
+  const bool is_outdated = std::exchange(peer.is_answer_outdated, false);
+  if (std::exchange(peer.unanswered_phase, std::nullopt) == peer.request.phase && !is_outdated) {
+    peer.response = *std::move(response);
+  }
 }
 
 void CheckpointTaskPoller::handle_close(ConnectionId connection, CloseReason /*reason*/) {

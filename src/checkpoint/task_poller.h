@@ -19,14 +19,18 @@ class CheckpointTaskPoller final : private ConnectionHandler {
     CheckpointResponse response;  // The latest to the current phase.
     ConnectionId connection{};
     std::optional<CheckpointPhase> unanswered_phase;
+    bool is_answer_outdated = false;  // The ranges have changed since the unanswered request.
     TimePoint send_time;
     Status status;           // Its first failure.
     Buffer unsent_manifest;  // Each request takes the next part.
   };
 
-  CheckpointTaskPoller(Transport& transport, std::vector<Peer> peers);
+  explicit CheckpointTaskPoller(Transport& transport) : transport_(transport) {}
   ~CheckpointTaskPoller() override;
 
+  /// During the scan. The threads that are among `peers` already keep their tasks, with the new ranges. The failures
+  /// of the threads that are no longer among them do not count.
+  void set_peers(std::vector<Peer> peers);
   /// `edit_request` adds the phase's arguments.
   void start_phase(CheckpointPhase phase, const std::function<void(Peer&)>& edit_request);
   /// Call it periodically.

@@ -15,7 +15,7 @@ constexpr double kMaxPlannedMemoryFraction = 0.95;
 constexpr double kMaxReplacementMemoryFraction = 1 + 0.8 * kCopyMemoryMargin;
 /// Limits are rounded, so that the observations of a growing cluster rarely change.
 constexpr double kShareResolution = 1.0 / 4096;
-/// A server that holds and splits every range needs this share.
+/// A server that holds every range, and a copy of each, needs this share.
 constexpr double kMaxNeededShare = 2;
 
 int compute_max_copy_count(const ClusterMap& map) {

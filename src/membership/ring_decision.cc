@@ -298,12 +298,7 @@ void resize_ring(MapDecision& decision, const Observations& observations) {
 
 void rebalance_ring(MapDecision& decision, const ShareLimits& limits, double domain_fill_fraction) {
   ClusterMap& map = decision.map;
-  const MoveBudget budget(map, limits);
-  const auto can_split = [&](const RangeConfig& range) {
-    // A member holds the rows twice while it separates them.
-    const auto has_memory = [&](ServerId member) { return budget.has_memory_for(member, range.arc.get_share()); };
-    return map.is_stable(range) && !range.is_synced() && std::ranges::all_of(range.members, has_memory);
-  };
+  const auto can_split = [&](const RangeConfig& range) { return map.is_stable(range) && !range.is_synced(); };
   const size_t range_count = map.ranges.size();
   map.is_balance_pending = !plan_chains(map, {limits, domain_fill_fraction, can_split});
   if (map.ranges.size() > range_count) {

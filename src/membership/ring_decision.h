@@ -17,7 +17,7 @@ void restore_failure_domains(MapDecision& decision, const Observations& observat
 /// silent servers, and makes their substitutes permanent. Waits for running copies.
 void resize_ring(MapDecision& decision, const Observations& observations);
 
-/// Revises the planned chains. A split that a copy or a memory limit prevents is left to a later resize_ring().
+/// Revises the planned chains. A split that a copy prevents is left to a later resize_ring().
 void rebalance_ring(MapDecision& decision, const ShareLimits& limits,
                     double domain_fill_fraction = kMaxDomainFillFraction);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <vector>
@@ -7,6 +8,9 @@
 #include "range/table_set.h"
 
 namespace chainps {
+
+/// Follows every row of every table.
+inline constexpr RowCursor kEndCursor{TableId{UINT32_MAX}, UINT64_MAX};
 
 /// All live records between two cursors, which belong to one table. Valid until the range changes.
 struct RowChunk {
@@ -32,7 +36,8 @@ class RowScan {
   RowScan() = default;
   explicit RowScan(RowCursor cursor) : cursor_(cursor) {}
 
-  [[nodiscard]] RowCursor get_cursor() const { return cursor_; }
+  /// Does nothing if the scan has passed `cursor`.
+  void skip_to(RowCursor cursor) { cursor_ = std::max(cursor_, cursor); }
   /// Returns the next records: up to `byte_limit` bytes, but at least one. Returns nullopt, without moving the cursor,
   /// if there is none. Every call must pass the same `tables`.
   ///

@@ -18,6 +18,16 @@ struct SectionSlice {
   FoundRows found;
 };
 
+/// A fragment leaves the cache while it is staged. Its values load during the lookups, into the level 2 cache.
+inline void prefetch_values(const Section& section, size_t first_row, size_t row_count) {
+  constexpr size_t kMaxByteCount = 32 * kKiB;
+  const std::span<const std::byte> values = section.get_value_bytes();
+  const size_t row_bytes = values.size() / section.ids.size();
+  for (size_t offset = 0; offset < std::min(row_count * row_bytes, kMaxByteCount); offset += kCacheLineBytes) {
+    __builtin_prefetch(&values[first_row * row_bytes + offset], 0, 2);
+  }
+}
+
 /// Like for_each_section(), but calls `visitor` with slices, in order, and skips the tables that `tables` lacks.
 /// Lookups are batched across sections, so the cache misses of many short sections overlap like those of a long one.
 template <class Visitor>
@@ -44,6 +54,7 @@ void for_each_section_slice(const TableSet& tables, const Buffer& request, bool 
       const auto ids =
           section.ids.subspan(first_row, std::min(section.ids.size() - first_row, lookup.get_free_count()));
       lookup.add_ids(*table, ids, accessed_bytes);
+      prefetch_values(section, first_row, ids.size());
       slices.push_back({section, *table, first_row, {.ids = ids}});
       first_row += ids.size();
       // A deletion moves rows, so no later slice may be looked up before it.

@@ -60,6 +60,12 @@ Buffer build_chunk_message(const ChainMessageBuilder& messages, const RowChunk& 
   return message;
 }
 
+Buffer build_echo_message(const ChainMessageBuilder& messages, LogIndex index, const StreamEcho& echo) {
+  Buffer message = messages.allocate_message(FrameType::kStreamEcho, index, get_encoded_size(echo));
+  encode_value(echo, get_chain_body(message).data());
+  return message;
+}
+
 std::optional<ChunkView> view_chunk(const Buffer& message, const TableSet& tables) {
   const RowTable* table = tables.find_table(get_header<ChainHeader>(message).table);
   const Buffer body = get_chain_body(message);

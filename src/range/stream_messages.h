@@ -37,6 +37,13 @@ class FragmentBacklog {
 Buffer build_begin_message(const ChainMessageBuilder& messages, const RangeLog& log);
 Buffer build_chunk_message(const ChainMessageBuilder& messages, const RowChunk& chunk, uint64_t chunk_number = 0);
 
+/// The body of a kStreamEcho.
+struct StreamEcho {
+  uint64_t chunk_number = 0;
+  std::optional<RowCursor> resumed_cursor;  // The joiner has kept the rows before it from an earlier epoch.
+};
+Buffer build_echo_message(const ChainMessageBuilder& messages, LogIndex index, const StreamEcho& echo);
+
 /// The body of a kStreamChunk.
 struct ChunkView {
   std::array<std::span<const std::byte>, kRecordKinds.size()> records;  // By RecordKind.

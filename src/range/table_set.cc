@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "base/check.h"
 #include "base/test_hooks.h"
@@ -272,6 +273,16 @@ void TableSet::set_copy_cursor(std::optional<RowCursor> cursor) {
   for (auto table = is_advance ? tables_.lower_bound(previous->table) : tables_.begin(); table != end; ++table) {
     apply_copy_cursor(table->first, *table->second);
   }
+}
+
+void TableSet::swap_rows(TableSet& other) {
+  CHAINPS_CHECK(time_ == other.time_ && std::ranges::equal(std::views::keys(tables_), std::views::keys(other.tables_)));
+  std::swap(tables_, other.tables_);
+  std::swap(table_index_, other.table_index_);
+  std::swap(unswept_tables_, other.unswept_tables_);
+  std::swap(copy_cursor_, other.copy_cursor_);
+  std::swap(row_count_, other.row_count_);
+  std::swap(stored_bytes_, other.stored_bytes_);
 }
 
 void TableSet::import_records(TableId table, RecordKind kind, std::span<const std::byte> records) {

@@ -56,6 +56,8 @@ class TableSet {
   /// it, and skip those from it on, which arrive later with the write included. Nullopt: the set is complete.
   void set_copy_cursor(std::optional<RowCursor> cursor);
   [[nodiscard]] std::optional<RowCursor> get_copy_cursor() const { return copy_cursor_; }
+  /// Exchanges the rows and the copy cursor with a set that has applied the same entries.
+  void swap_rows(TableSet& other);
   /// Creates those of the stored `records` whose ids have none.
   void import_records(TableId table, RecordKind kind, std::span<const std::byte> records);
   /// The same for rows without a write time, which get the current one.

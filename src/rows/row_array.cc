@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/units.h"
 #include "rows/row_index.h"
 
 namespace chainps {
@@ -14,23 +15,24 @@ RowArray::~RowArray() {
 
 size_t RowArray::compute_chunk_capacity(size_t record_bytes, size_t row_count) {
   constexpr size_t kMinChunkBytes = 256;
-  return std::max<size_t>(std::clamp(row_count * record_bytes / 16, kMinChunkBytes, kMaxChunkBytes) / record_bytes, 1);
+  return std::max<size_t>(std::clamp(row_count * record_bytes / 32, kMinChunkBytes, kMaxChunkBytes) / record_bytes, 1);
 }
 
 void RowArray::append_chunk(size_t row_count) {
   const size_t byte_count = compute_chunk_capacity(record_bytes_, row_count) * record_bytes_;
-  end_ = memory_.allocate(byte_count);
+  end_ = memory_.allocate(round_up(byte_count, kCacheLineBytes));
   CHAINPS_CHECK(reinterpret_cast<uintptr_t>(end_ + byte_count) <= kAddressMask);
-  chunks_.push_back({end_, end_ + byte_count});
-  allocated_bytes_ += byte_count;
+  chunk_end_ = end_ + byte_count;
+  chunks_.push_back({end_, chunk_end_});
+  allocated_bytes_ += round_up(byte_count, kCacheLineBytes);
 }
 
 void RowArray::free_last_chunk() {
-  const auto byte_count = static_cast<size_t>(chunks_.back().end - chunks_.back().begin);
+  const size_t byte_count = round_up(static_cast<size_t>(chunks_.back().end - chunks_.back().begin), kCacheLineBytes);
   memory_.deallocate(chunks_.back().begin, byte_count);
   allocated_bytes_ -= byte_count;
   chunks_.pop_back();
-  end_ = chunks_.empty() ? nullptr : chunks_.back().end;
+  end_ = chunk_end_ = chunks_.empty() ? nullptr : chunks_.back().end;
 }
 
 void RowArray::remove_record(std::byte* record) {
@@ -41,9 +43,10 @@ void RowArray::remove_record(std::byte* record) {
 }
 
 void RowArray::prefetch_chunk(size_t index) const {
-  if (index >= chunks_.size() || record_bytes_ < kCacheLineBytes) return;
-  for (std::byte* record = chunks_[index].begin; record != chunks_[index].end; record += record_bytes_) {
-    __builtin_prefetch(record, 0, 2);
+  if (index >= chunks_.size()) return;
+  const size_t stride = std::max(record_bytes_, kCacheLineBytes);
+  for (size_t offset = 0; offset < static_cast<size_t>(chunks_[index].end - chunks_[index].begin); offset += stride) {
+    __builtin_prefetch(chunks_[index].begin + offset);
   }
 }
 

@@ -4,17 +4,18 @@
 #include <vector>
 
 #include "rows/memory_source.h"
+#include "rows/prefetch.h"
 
 namespace chainps {
 
 /// A dense, unordered array of fixed-size records, in small chunks. A record moves only in remove_record().
 ///
-/// A new chunk holds a sixteenth of the array, up to kMaxChunkBytes, which bounds the unused capacity.
+/// A new chunk holds 1/32 of the array, up to kMaxChunkBytes, which bounds the unused capacity.
 class RowArray {
  public:
   static constexpr size_t kMaxChunkBytes = size_t{32} << 10;
 
-  RowArray(size_t record_bytes, MemorySource& memory) : memory_(memory), record_bytes_(record_bytes) {}
+  RowArray(size_t record_bytes, MemorySource& memory) : record_bytes_(record_bytes), memory_(memory) {}
   ~RowArray();
   RowArray(const RowArray&) = delete;
   RowArray& operator=(const RowArray&) = delete;
@@ -23,12 +24,14 @@ class RowArray {
   [[nodiscard]] size_t get_record_bytes() const { return record_bytes_; }
   [[nodiscard]] size_t get_allocated_bytes() const { return allocated_bytes_; }
   [[nodiscard]] std::byte* get_last_record() const { return end_ - record_bytes_; }
+  /// Starts to load the memory of the next record.
+  void prefetch_end() const { prefetch_bytes(end_, std::min<size_t>(record_bytes_, 8 * kCacheLineBytes)); }
   /// Returns the number of records in the chunk that follows `row_count` records.
   [[nodiscard]] static size_t compute_chunk_capacity(size_t record_bytes, size_t row_count);
 
   /// Returns the new, uninitialized record. A new chunk is sized for at least `expected_count` records in total.
   std::byte* append_record(size_t expected_count = 0) {
-    if (chunks_.empty() || end_ == chunks_.back().end) append_chunk(std::max(row_count_, expected_count));
+    if (end_ == chunk_end_) append_chunk(std::max(row_count_, expected_count));
     ++row_count_;
     end_ += record_bytes_;
     return get_last_record();
@@ -39,6 +42,7 @@ class RowArray {
 
   template <class Visitor>
   void for_each_record(const Visitor& visitor) const {
+    prefetch_chunk(0);
     for (size_t index = 0; index < chunks_.size(); ++index) {
       prefetch_chunk(index + 1);
       for (std::byte *record = chunks_[index].begin, *end = get_used_end(index); record != end;
@@ -51,6 +55,7 @@ class RowArray {
   /// Calls `predicate` once with each record.
   template <class Predicate>
   void remove_records_if(const Predicate& predicate) {
+    prefetch_chunk(0);
     for (size_t index = 0; index < chunks_.size(); ++index) {
       prefetch_chunk(index + 1);
       for (std::byte* record = chunks_[index].begin; index < chunks_.size() && record != get_used_end(index);) {
@@ -81,12 +86,13 @@ class RowArray {
   void append_chunk(size_t row_count);
   void free_last_chunk();
 
-  MemorySource& memory_;
-  std::vector<Chunk> chunks_;  // None is empty.
-  std::byte* end_ = nullptr;   // Of the last record.
+  std::byte* end_ = nullptr;        // Of the last record.
+  std::byte* chunk_end_ = nullptr;  // Of the last chunk.
   size_t record_bytes_;
   size_t row_count_ = 0;
   size_t allocated_bytes_ = 0;
+  MemorySource& memory_;
+  std::vector<Chunk> chunks_;  // None is empty.
 };
 
 }  // namespace chainps

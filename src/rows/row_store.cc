@@ -68,6 +68,22 @@ RowStore::PartitionView RowStore::view_partition(RingPosition position) const {
   return {*partitions_[index].rows, partitions_[index].version, get_next_position(index)};
 }
 
+void RowStore::prefetch_insertions(std::span<const uint64_t> ids) const {
+  // Each loop has one level of the dependent loads, so that the misses of all ids overlap.
+  std::array<size_t, 64> indexes{};
+  std::array<RingPosition, indexes.size()> positions;
+  CHAINPS_CHECK(ids.size() <= indexes.size());
+  std::ranges::transform(ids, positions.begin(), get_position_);
+  for (size_t count = boundaries_.size(); count > 1; count -= count / 2) {
+    for (size_t id = 0; id < ids.size(); ++id) {
+      indexes[id] += boundaries_[indexes[id] + count / 2] <= positions[id] ? count / 2 : 0;
+    }
+  }
+  const auto used_indexes = std::span(indexes).first(ids.size());
+  for (const size_t index : used_indexes) prefetch_bytes(partitions_[index].rows.get(), sizeof(StorePartition));
+  for (const size_t index : used_indexes) partitions_[index].rows->prefetch_end();
+}
+
 std::byte* RowStore::insert_record(uint64_t id) {
   const RingPosition position = get_position(id);
   const size_t index = find_partition(position);

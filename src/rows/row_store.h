@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -42,6 +43,8 @@ class RowStore {
     return get_buckets(get_position(id)).find_record(get_position(id), id);
   }
 
+  /// Starts to load what insert_record() accesses for each of at most 64 `ids`, apart from their buckets.
+  void prefetch_insertions(std::span<const uint64_t> ids) const;
   /// `id` must be absent. Only the id of the returned record is initialized. No other record moves.
   std::byte* insert_record(uint64_t id);
 

@@ -1,5 +1,7 @@
 #include "rows/row_table.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include <algorithm>
 #include <cmath>
 #include <cstring>
@@ -155,12 +157,19 @@ bool RowTable::admit_row(uint64_t id, const RowAdmission& admission) {
 }
 
 void RowTable::prepare_writes(const FoundRows& found, const RowAdmission& admission, bool initializes_rows) {
+  boost::container::static_vector<uint64_t, RowLookup::kCapacity> missing_ids;
+  for (size_t index = 0; index < found.ids.size(); ++index) {
+    if (float* row = found.rows[index]) {
+      set_write_time(get_row_record(row), time_);
+    } else {
+      missing_ids.push_back(found.ids[index]);
+    }
+  }
+  if (missing_ids.empty()) return;
+  rows_.prefetch_insertions({missing_ids.data(), missing_ids.size()});
   for (size_t index = 0; index < found.ids.size(); ++index) {
     float*& row = found.rows[index];
-    if (row != nullptr) {
-      set_write_time(get_row_record(row), time_);
-      continue;
-    }
+    if (row != nullptr) continue;
     const uint64_t id = found.ids[index];
     row = find_row(id);  // An earlier occurrence of the id may have created the row.
     if (row != nullptr || !has_position_of(id) || !admit_row(id, admission)) continue;

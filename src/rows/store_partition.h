@@ -27,6 +27,8 @@ class StorePartition {
   /// Any call that changes the partition invalidates it.
   [[nodiscard]] BucketSpan get_buckets() const { return index_.get_buckets(); }
 
+  void prefetch_end() const { records_.prefetch_end(); }
+
   /// `id` must be absent. Only the id of the returned record is initialized. No other record moves.
   std::byte* insert_record(RingPosition position, uint64_t id) {
     if (!index_.has_room()) rebuild_index(get_row_count() + 1);

@@ -22,6 +22,13 @@ StatusCode wait_for_checkpoint(Scenario& scenario, const Checkpointer& checkpoin
   return status.code;
 }
 
+FrameFilter match_phase(CheckpointPhase phase) {
+  return [phase](const Buffer& frame) {
+    const auto request = decode_message<CheckpointRequest>(frame);
+    return request && request->phase == phase;
+  };
+}
+
 TEST(Checkpoint, HoldsWholePushesWhileRowsAreCreatedAndAPushIsAborted) {
   run_scenario(
       {.workload = {.new_row_percent = 60}},
@@ -122,12 +129,39 @@ TEST(Checkpoint, FailsOnAFullDiskOrACrashWithoutHarmingTrainingOrThePreviousOne)
     disk.capacity_bytes = SIZE_MAX;
 
     const Checkpointer& interrupted = scenario.start_checkpoint({});
-    scenario.wait_until("the first file", [&] { return disk.files.size() > file_count; });
+    scenario.wait_for_delivery(match_phase(CheckpointPhase::kStop));
     scenario.get_member(kTail).crash(CrashKind::kPowerLoss);
     EXPECT_EQ(wait_for_checkpoint(scenario, interrupted), StatusCode::kUnavailable);
     scenario.wait_for_repair();
     EXPECT_EQ(wait_for_checkpoint(scenario, scenario.start_checkpoint({})), StatusCode::kOk);
   });
+}
+
+TEST(Checkpoint, ScansOnlyTheRangesOfAFailedServerAgain) {
+  for (const bool is_shared : {true, false}) {
+    run_scenario({.cluster = {.range_count = 6}}, [&](Scenario& scenario) {
+      const auto& files = scenario.cluster.checkpoint_disk.files;
+      SimulatedServer& server = scenario.get_member(kHead);
+      const Checkpointer& checkpointer = scenario.start_checkpoint({.is_shared = is_shared});
+      scenario.hold_frames(server, checkpointer, match_frames(FrameType::kCheckpointResponse));
+      scenario.wait_until("all files", [&] { return files.size() == (is_shared ? 6 : 18); });
+      const auto earlier_files = files;
+      server.crash(CrashKind::kPowerLoss);
+      const Status status = wait_for_attempt(scenario, checkpointer);
+      if (status.message == "a table was dropped during the cut") return;
+      ASSERT_TRUE(status.is_ok()) << status.message;
+
+      const Manifest& manifest = checkpointer.coordinator.get_manifest();
+      size_t file_count = 1;
+      for (const std::vector<RangeFile>& copies : manifest.ranges) file_count += copies.size();
+      EXPECT_EQ(files.size(), file_count);
+      for (const auto& [path, file] : earlier_files) {
+        const bool is_abandoned = path.find(fmt::format("{:016x}", to_underlying(server.info.id))) != std::string::npos;
+        EXPECT_EQ(files.contains(path) ? files.at(path) : nullptr, is_abandoned ? nullptr : file) << path;
+      }
+      scenario.network.remove_all_rules();
+    });
+  }
 }
 
 TEST(Checkpoint, HoldsATableThatTheCatalogHasLost) {
@@ -167,13 +201,6 @@ TEST(Checkpoint, FailsIfAServerAbandonsItDuringTheCatalogRequest) {
         EXPECT_EQ(wait_for_checkpoint(scenario, checkpointer), StatusCode::kUnavailable);
       },
       30);
-}
-
-FrameFilter match_phase(CheckpointPhase phase) {
-  return [phase](const Buffer& frame) {
-    const auto request = decode_message<CheckpointRequest>(frame);
-    return request && request->phase == phase;
-  };
 }
 
 TEST(Checkpoint, CompletesWithoutAServerThatFailsDuringPublication) {

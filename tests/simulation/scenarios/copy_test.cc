@@ -41,6 +41,31 @@ TEST_P(CopyStage, StreamBreaks) {
   });
 }
 
+TEST(Copy, ContinuesAfterItsSourceCrashesOrItsStreamBreaks) {
+  for (const bool crashes_source : {true, false}) {
+    SimulationOptions options = kSlowCopy;
+    options.workload.new_row_percent = 0;
+    run_scenario(options, [&](Scenario& scenario) {
+      SimulatedServer& source = scenario.get_member(kTail);
+      scenario.get_member(kHead).crash();
+      for (int count = 0; count < 200; ++count) scenario.wait_for_delivery(match_frames(FrameType::kStreamChunk));
+      SimulatedServer& joiner = scenario.get_joiner();
+      const auto get_row_count = [&] {
+        const Role* role = joiner.find_role(scenario.get_range());
+        return role != nullptr && role->get_log() != nullptr ? role->get_log()->get_state().tables.get_row_count() : 0;
+      };
+      const Epoch epoch = scenario.get_range().epoch;
+      const uint64_t row_count = get_row_count();
+      ASSERT_GE(row_count, 100);
+      crashes_source ? source.crash() : scenario.network.reset_connections(joiner.get_host(), {});
+      scenario.wait_until("the next epoch", [&] { return scenario.get_range().epoch > epoch; });
+      // Copying those rows again would take one chunk each.
+      for (int count = 0; count < 60; ++count) scenario.wait_for_delivery(match_frames(FrameType::kStreamChunk));
+      EXPECT_GT(get_row_count(), row_count);
+    });
+  }
+}
+
 TEST(Copy, JoinerRestartsBetweenItsReportAndItsPromotion) {
   run_scenario(kSlowCopy, [](Scenario& scenario) {
     scenario.get_member(kHead).crash();

@@ -233,13 +233,11 @@ TEST(PlacementHistory, TheFirstServerOfAReturningRackKeepsFreeMemory) {
   }
 }
 
-TEST(PlacementHistory, GrowthThatLacksTheMemoryToSplitIsNotSettled) {
+TEST(PlacementHistory, GrowthOfNearlyFullServersEvensTheShares) {
   PlacementHistory history(1, 48, 48, 3, 0);
-  for (uint64_t server = 1; server <= 54; ++server) history.limits[ServerId{server}] = 3.4 / 48;
+  for (uint64_t server = 1; server <= 54; ++server) history.limits[ServerId{server}] = 3.16 / 48;
   history.add_servers(6);
-  EXPECT_FALSE(is_settled(history.map));
-  history.limits.clear();
-  history.converge_map({});
+  EXPECT_TRUE(is_settled(history.map));
   history.expect_balanced_map();
 }
 

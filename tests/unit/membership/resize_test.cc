@@ -231,16 +231,14 @@ TEST_F(ResizeTest, ADrainNeedsFewMapsHoweverManyRangesThereAre) {
   EXPECT_LE(to_underlying(map.version), 2 * kMaxCopyRoundCount);
 }
 
-TEST_F(ResizeTest, GrowthAndSplitsWaitForMemory) {
+TEST_F(ResizeTest, GrowthWaitsForMemoryButSplitsNeedNone) {
   start_cluster(4, 4);
   limits[ServerId{5}] = 0.5;
   add_servers(1);
   EXPECT_EQ(finish_copies(), 0);
   for (const ServerRecord& server : map.servers) limits[server.info.id] = 0.76;
   EXPECT_GT(finish_copies(), 0);
-  EXPECT_EQ(map.ranges.size(), 4);
-  limits.clear();
-  finish_copies();
+  EXPECT_GT(map.ranges.size(), 4);
   expect_even_shares();
 }
 

@@ -49,8 +49,9 @@ class DiskAdmissionTest : public ScriptedServerTest {
     transport_.advance_time(duration);
     std::vector<uint64_t> workers;
     for (const auto& sent : transport_.take_frames(FrameType::kRequest)) {
-      workers.push_back(to_underlying(get_header<RequestHeader>(sent.frame).worker));
-      acknowledge_entry(to_underlying(get_header<RequestHeader>(sent.frame).index));
+      const auto& entry = get_header<RequestHeader>(sent.frame);
+      if (entry.operation != Operation::kAdvanceTime) workers.push_back(to_underlying(entry.worker));
+      acknowledge_entry(to_underlying(entry.index));
     }
     return workers;
   }

@@ -25,8 +25,7 @@ TEST_F(StagedFragmentsTest, ACopySendsThemWithinItsWindowAndBeforeItAppliesEntri
   deliver_frame(client_, allocate_frame(make_header(Operation::kCommit), 0));
   const auto send_echo = [&](uint64_t chunk_number) {
     deliver_frame(
-        joiner, ChainMessageBuilder{get_range().id, get_range().epoch}.build_message(
-                    FrameType::kStreamEcho, LogIndex{entries.size() + 1}, std::as_bytes(std::span(&chunk_number, 1))));
+        joiner, build_echo_message({get_range().id, get_range().epoch}, LogIndex{entries.size() + 1}, {chunk_number}));
   };
   take_reply_codes();
   send_echo(0);
