@@ -106,6 +106,8 @@ class Client {
  public:
   /// Opens the session. Pushes that an earlier process left under this worker id are completed or discarded first.
   static Client connect(const std::filesystem::path& cluster_file, const ClientOptions& options = {});
+  /// The same with the cluster file that the environment variable CHAINPS_CLUSTER names.
+  static Client connect(const ClientOptions& options = {});
 
   Client(Client&&) noexcept = default;
   Client& operator=(Client&& other) noexcept;

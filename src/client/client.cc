@@ -4,6 +4,7 @@
 #include "client/arguments.h"
 #include "client/client_core.h"
 #include "client/shared_backend.h"
+#include "os/cluster_variable.h"
 #include "wire/listing_messages.h"
 
 namespace chainps {
@@ -202,6 +203,13 @@ const TableSpec& Table::get_spec() const { return handle_->record.spec; }
 
 Client Client::connect(const std::filesystem::path& cluster_file, const ClientOptions& options) {
   return Client(ClientCore::connect(ClusterFile::read(cluster_file), options));
+}
+
+Client Client::connect(const ClientOptions& options) {
+  const char* cluster_file = std::getenv(kClusterVariable);
+  if (cluster_file == nullptr)
+    throw_error(StatusCode::kInvalidArgument, "cluster_file is required unless {} is set", kClusterVariable);
+  return connect(cluster_file, options);
 }
 
 Client& Client::operator=(Client&& other) noexcept {
