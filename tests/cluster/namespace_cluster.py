@@ -8,7 +8,7 @@ import signal
 import tomllib
 
 from harness import Cluster, call_etcd, run_chainps, wait_until
-from namespace_network import Network
+from namespace_network import Network, signal_hosts
 
 
 class NamespaceCluster(Cluster):
@@ -78,6 +78,8 @@ class NamespaceCluster(Cluster):
 
     def kill_nodes(self, *names):
         """Sends SIGKILL to every process on the nodes' hosts, which close their connections and refuse new ones."""
+        if len(names) > 1:
+            self.pause_nodes(*names)  # The crashes are then simultaneous, even if this process loses the CPU.
         self.signal_nodes(signal.SIGKILL, *names)
         for name in names:
             self.hosts[name].kill_processes()
@@ -94,8 +96,7 @@ class NamespaceCluster(Cluster):
 
     def signal_nodes(self, signal_number, *names):
         """Signals every process on the nodes' hosts, including a manager's etcd member."""
-        for name in names:
-            self.hosts[name].signal_processes(signal_number)
+        signal_hosts([self.hosts[name] for name in names], signal_number)
 
     def wait_until_ready(self):
         self.wait_for_status(lambda status: status["healthy"])

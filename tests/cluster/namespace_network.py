@@ -143,15 +143,20 @@ class Host:
         return sorted(pids - {os.getpid(), self._holder.pid})
 
     def signal_processes(self, signal_number):
-        for pid in self.list_pids():
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal_number)
+        signal_hosts([self], signal_number)
 
     def kill_processes(self):
         while pids := self.list_pids():
             kill_processes(pids)
         while self._processes:
             self._processes.pop().wait()
+
+
+def signal_hosts(hosts, signal_number):
+    """Lists all processes first, which is slow, so that no host has the time to react to the fate of another."""
+    for pid in [pid for host in hosts for pid in host.list_pids()]:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
 
 
 class Network:
@@ -202,8 +207,7 @@ class Network:
     def power_off_hosts(self, *names):
         """Kills the hosts' processes without a FIN. Packets to them are dropped. Unsynced writes are not lost."""
         hosts = self._get_hosts(names)
-        for host in hosts:
-            host.signal_processes(signal.SIGSTOP)
+        signal_hosts(hosts, signal.SIGSTOP)
         self._run_ip_commands(self.router, *(f"link delete {host.router_device}" for host in hosts))
         for host in hosts:
             host.destroy_namespaces()

@@ -57,8 +57,7 @@ def test_checkpoint_has_the_model_of_the_stop_before_its_files_are_removed(names
     steps = restart_trained_cluster(cluster, tmp_path / "checkpoints")
     wait_until_syncing_has_ended(cluster)
     cluster.restart_nodes(*cluster.servers)
-    # The servers do not crash at one instant, so some ranges may survive. The restore replaces those too.
-    status = cluster.wait_for_status(lambda status: any(entry["lost"] for entry in status["ranges"]))
+    status = cluster.wait_for_status(lambda status: all(entry["lost"] for entry in status["ranges"]))
     run_chainps("restore", status["checkpoint"]["directory"], "--cluster", cluster.source_file)
     assert (check_counts(cluster) >= steps).all()
 
