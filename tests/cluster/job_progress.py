@@ -28,6 +28,10 @@ class JobProgress:
     def wait_until_healthy(self):
         run_chainps("status", "--cluster", self.cluster_file, "--wait", "--timeout", 60)
 
+    def wait_until_listed(self, checkpoint):
+        catalog = self.run_directory / "checkpoints.record"
+        wait_until(lambda: catalog.exists() and bytes(checkpoint) in catalog.read_bytes())
+
     def list_lost_step_counts(self, rank):
         """For each resumption, the acknowledged steps that it lacked."""
         events = [line.split() for line in (self.directory / f"{rank}.log").read_text().splitlines()]

@@ -81,8 +81,7 @@ def test_job_rolls_back_only_if_allowed_and_never_starts_empty(job):
     checkpoint = job.directory / "saved"
     saved_step = job.get_last_step(0)
     run_chainps("checkpoint", "--output", checkpoint, env=os.environ | {"CHAINPS_CLUSTER": str(job.cluster_file)})
-    catalog = job.run_directory / "checkpoints.record"
-    wait_until(lambda: catalog.exists() and bytes(checkpoint) in catalog.read_bytes())
+    job.wait_until_listed(checkpoint)
     job.wait_for_steps([0])
     job.crash_tasks()
     last_step = job.get_last_step(0)
