@@ -12,6 +12,8 @@ namespace {
 
 constexpr uint64_t kListeningToken = 1;
 constexpr size_t kMaxAcceptsPerIteration = 16;  // The other acceptors get their share of a burst.
+/// A step of a TLS handshake takes up to about 0.3 ms, so a server or manager waits about 1 ms for each of its own.
+constexpr size_t kMaxWorkerEventsPerIteration = 4;
 constexpr Duration kOverloadPause = 20ms;
 constexpr Duration kOverloadHandshakeTimeout = 1s;
 
@@ -32,11 +34,15 @@ void Acceptor::start(Options options) {
   thread_ = std::jthread([this] { run(); });
 }
 
+// Invariant: servers and managers do not wait behind the handshakes of workers, because a late link looks like a fault.
+// Accepting and reading a hello are cheap, so they go ahead, which keeps the kernel's queue of connections short.
 void Acceptor::run() {
-  while (!is_stopping_) {
-    for (const epoll_event& event : poller_.wait_until(std::min(resume_time_, handshakes_.get_next_deadline()))) {
-      event.data.u64 == kListeningToken ? accept_connections() : handshakes_.handle_event(event.data.u64);
+  for (bool has_queued_events = false; !is_stopping_;) {
+    const TimePoint deadline = std::min(resume_time_, handshakes_.get_next_deadline());
+    for (const epoll_event& event : poller_.wait_until(has_queued_events ? TimePoint{} : deadline)) {
+      event.data.u64 == kListeningToken ? accept_connections() : handshakes_.handle_event_by_priority(event);
     }
+    has_queued_events = handshakes_.handle_queued_events(kMaxWorkerEventsPerIteration);
     const TimePoint now = TimePoint::clock::now();
     handshakes_.expire_handshakes(now);
     if (resume_time_ <= now) {
@@ -63,7 +69,9 @@ void Acceptor::accept_connections() {
     const int descriptor_limit = getdtablesize();
     const int free_count = descriptor_limit - socket.get_descriptor();
     const int reserved_count = get_reserved_descriptor_count(descriptor_limit);
-    const WorkerRefusal refusal = free_count <= reserved_count ? WorkerRefusal::kNoDescriptors : WorkerRefusal::kNone;
+    WorkerRefusal refusal = WorkerRefusal::kNone;
+    if (handshakes_.size() >= options_.max_handshake_count / 4 * 3) refusal = WorkerRefusal::kTooManyHandshakes;
+    if (free_count <= reserved_count) refusal = WorkerRefusal::kNoDescriptors;
     handshakes_.add_handshake(
         Handshake(std::move(socket), ConnectionRole::kAcceptor, options_.credentials, {options_.server}, refusal),
         std::bind_front(&Acceptor::finish_handshake, this));

@@ -41,6 +41,28 @@ void HandshakePool::handle_event(uint64_t token) {
   finish_handshake(token, nullptr);
 }
 
+void HandshakePool::handle_event_by_priority(const epoll_event& event) {
+  const uint64_t token = event.data.u64;
+  const auto entry = entries_.find(token);
+  if (entry == entries_.end()) return;
+  // The poller reports an error even for a queued handshake, which then fails at little cost.
+  if (!entry->second.handshake.is_peer_worker() || event.events != EPOLLIN) return handle_event(token);
+  poller_.set_events(entry->second.handshake.get_channel().socket.get_descriptor(), token, 0);
+  queued_tokens_.push_back(token);
+}
+
+bool HandshakePool::handle_queued_events(size_t max_count) {
+  for (size_t count = 0; count < max_count && !queued_tokens_.empty(); queued_tokens_.pop_front()) {
+    const uint64_t token = queued_tokens_.front();
+    const auto entry = entries_.find(token);
+    if (entry == entries_.end()) continue;
+    poller_.set_events(entry->second.handshake.get_channel().socket.get_descriptor(), token, EPOLLIN);
+    handle_event(token);
+    ++count;
+  }
+  return !queued_tokens_.empty();
+}
+
 void HandshakePool::expire_handshakes(TimePoint now, Duration timeout) {
   while (!entries_.empty() && entries_.begin()->second.start_time + timeout <= now) {
     const ConnectionFailure failure(CloseReason::kBroken, "the handshake timed out");

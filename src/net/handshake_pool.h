@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -28,6 +29,10 @@ class HandshakePool {
   /// Returns whether its TCP connection is established and is not retransmitting.
   bool is_connected(uint64_t token);
   void handle_event(uint64_t token);
+  /// Like handle_event(), but queues the event of a worker, whose TLS handshake must not delay a chain link's.
+  void handle_event_by_priority(const epoll_event& event);
+  /// Handles at most `max_count` queued events, oldest first. Returns whether some remain.
+  bool handle_queued_events(size_t max_count);
 
   void expire_handshakes(TimePoint now, Duration timeout = kTimeout);
 
@@ -45,7 +50,8 @@ class HandshakePool {
   void finish_handshake(uint64_t token, const ConnectionFailure* failure);
 
   Poller& poller_;
-  std::map<uint64_t, Entry> entries_;  // By token, and therefore by start time.
+  std::map<uint64_t, Entry> entries_;   // By token, and therefore by start time.
+  std::deque<uint64_t> queued_tokens_;  // The poller reports no input for them.
   uint64_t next_token_ = kFirstToken;
 };
 
