@@ -10,6 +10,9 @@ namespace {
 // starve the tails of the ranges that it heads, and the ring would alternate between idle and overloaded servers.
 constexpr size_t kConnectionBudgetBytes = 256 * kKiB;
 constexpr size_t kAllClientsBudgetBytes = 1 * kMiB;
+/// A server tells thousands of clients of a new map at once. Writing to all of them would delay its heartbeats and
+/// links by hundreds of milliseconds, which looks like a fault.
+constexpr size_t kMaxWritesPerFlush = 256;
 /// A little less than the window with which Linux starts a connection.
 constexpr size_t kMinReceiveWindowBytes = 48 * kKiB;
 /// A close that outlasted a partition would make Linux cache a round trip of seconds for the peer's machine, and derive
@@ -66,7 +69,7 @@ std::pair<TimePoint, TimePoint> EventLoop::wait_for_events(Duration max_wait) {
   const Duration stall_check_slack = is_idle_worker() ? StallDetector::kCheckInterval : Duration{};
   TimePoint deadline = std::min(timers_.get_next_deadline(), connector_.get_next_deadline());
   deadline = std::min(deadline - stall_check_slack, stall_check_time_) + stall_check_slack;
-  deadline = now + std::min(max_wait, deadline - now);
+  deadline = unflushed_connections_.empty() ? now + std::min(max_wait, deadline - now) : now;
 
   if (is_idle_worker()) {
     unhandled_events_ = poller_.wait_idle_until(deadline);
@@ -124,11 +127,14 @@ size_t EventLoop::serve_connection(ConnectionId id, uint32_t events) {
 void EventLoop::flush_connections() {
   if (unflushed_connections_.empty()) return;
   for (const ConnectionId link : chain_links_) connections_.at(link)->flush_frames();
-  for (const ConnectionId id : unflushed_connections_) {
+  const size_t write_count =
+      is_worker_ ? unflushed_connections_.size() : std::min(unflushed_connections_.size(), kMaxWritesPerFlush);
+  for (const ConnectionId id : std::span(unflushed_connections_).first(write_count)) {
     Connection* connection = find_connection(id);
     if (connection != nullptr && !connection->is_chain_link()) connection->flush_frames();
   }
-  unflushed_connections_.clear();
+  unflushed_connections_.erase(unflushed_connections_.begin(),
+                               unflushed_connections_.begin() + static_cast<ptrdiff_t>(write_count));
 }
 
 void EventLoop::schedule_stall_check() {

@@ -22,7 +22,7 @@ void MapFetcher::handle_announcement(ConnectionId sender, MapVersion version) {
   if (version <= std::max(known_version, announced_version_)) return;
   announced_version_ = version;
   transport_.send_frame(sender, encode_message(MapRequest{known_version}));
-  timer_.fire_within(kPollInterval);
+  timer_.fire_within(routes_.get_budget().scale_interval(kPollInterval));
 }
 
 void MapFetcher::schedule_poll() {
@@ -34,9 +34,9 @@ void MapFetcher::poll_map() {
   const MapVersion known_version = routes_.get_map().version;
   const bool is_outdated = known_version < announced_version_;
   if (!std::exchange(is_poll_scheduled_, false) && !is_outdated) return;
-  if (is_outdated) timer_.fire_within(kPollInterval);
-  const bool is_first_poll = transport_.get_time() > next_poll_time_ + kIdlePeriod;
-  next_poll_time_ = transport_.get_time() + kPollInterval;
+  if (is_outdated) timer_.fire_within(routes_.get_budget().scale_interval(kPollInterval));
+  const bool is_first_poll = transport_.get_time() > next_poll_time_ + routes_.get_budget().scale_interval(kIdlePeriod);
+  next_poll_time_ = transport_.get_time() + routes_.get_budget().scale_interval(kPollInterval);
   // A random server could be the one that has failed.
   if (is_first_poll && routes_.has_connection(last_reply_sender_)) {
     return transport_.send_frame(std::exchange(last_reply_sender_, {}), encode_message(MapRequest{known_version}));
@@ -45,7 +45,9 @@ void MapFetcher::poll_map() {
   // Asking a manager costs it a handshake just when it must evict a server. A larger cluster has more clients, so each
   // of them asks less often.
   std::vector<ConnectionId> connections = routes_.list_peer_connections();
-  const size_t polls_per_manager_poll = std::max(kMinPollsPerManagerPoll, connections.size());
+  const size_t polls_per_manager_poll =
+      connections.empty() ? kMinPollsPerManagerPoll
+                          : std::max(kMinPollsPerManagerPoll, connections.size()) * routes_.get_budget().get_factor();
   if (++poll_number_ % polls_per_manager_poll == 0 && managers_ != nullptr) {
     managers_->request_map(routes_.get_map());
   } else if (!connections.empty()) {

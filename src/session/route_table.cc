@@ -11,6 +11,7 @@ namespace chainps {
 namespace {
 
 constexpr Duration kReconnectDelay = 100ms;
+constexpr Duration kAnswerPacing = 2s;
 constexpr Duration kFirstHandshakeTimeout = 500ms;
 /// The connections that all clients need after a reconfiguration are opened over this time. A larger cluster has more
 /// clients, but a server accepts only about 2,000 TLS connections a second.
@@ -180,12 +181,19 @@ size_t RouteTable::count_pending_probes() const {
 }
 
 bool RouteTable::try_start_probe(Peer& peer, Duration timeout) {
-  if (peer.silence_deadline) return false;
-  peer.silence_deadline = transport_.get_time() + timeout;
-  if (peer.connections.empty()) return true;
-  transport_.send_frame(peer.connections.front(), encode_message(ClientHeartbeat{}));
-  transport_.expect_input(peer.connections.front());
-  return true;
+  const TimePoint now = transport_.get_time();
+  const bool is_new = !peer.silence_deadline;
+  if (is_new) peer.silence_deadline = now + timeout;
+  if (peer.connections.empty()) return is_new;
+  if (is_new) transport_.send_frame(peer.connections.front(), encode_message(ClientHeartbeat{}));
+  // The transport replaces a connection whose expected input is late. If thousands of clients did that to a server that
+  // is only overloaded, their handshakes would keep it so.
+  const Duration grace_period = budget_.get_extra_delay(kAnswerPacing);
+  if (is_new) peer.is_input_expected = false;
+  if ((grace_period == Duration{} || *peer.silence_deadline + grace_period <= now) &&
+      !std::exchange(peer.is_input_expected, true))
+    transport_.expect_input(peer.connections.front());
+  return is_new;
 }
 
 void RouteTable::connect_participants(const Route& route) {

@@ -13,6 +13,9 @@ namespace chainps {
 namespace {
 
 constexpr Backoff kRefusalBackoff{2ms, 200ms};
+/// Scaled by the RetryBudget, these add to the delay of each retry, and to the timeout.
+constexpr Duration kRetryPacing = 25ms;
+constexpr Duration kTimeoutPacing = 100ms;
 /// A silent server is usually evicted by then. An earlier duplicate would only add to the backlog of its failover.
 constexpr Duration kMinTimeout = 500ms;
 constexpr Duration kMaxTimeout = 5s;
@@ -279,14 +282,17 @@ void Router::delay_request(PendingRequest& request, Duration delay) {
 }
 
 void Router::schedule_retry(PendingRequest& request, Duration min_delay) {
-  delay_request(request, min_delay + kRefusalBackoff.draw_delay(transport_, request.refusal_count++));
+  const Duration pacing = routes_.get_budget().get_extra_delay(kRetryPacing);
+  const Backoff backoff{kRefusalBackoff.initial_delay + pacing, kRefusalBackoff.max_delay + pacing};
+  delay_request(request, min_delay + backoff.draw_delay(transport_, request.refusal_count++));
   map_fetcher_.schedule_poll();
 }
 
 void Router::restart_timeout(PendingRequest& request) {
-  const Backoff timeout{kMinTimeout + 2 * smoothed_latency_, kMaxTimeout};
+  const RetryBudget& budget = routes_.get_budget();
+  const Backoff timeout{kMinTimeout + budget.get_extra_delay(kTimeoutPacing) + 2 * smoothed_latency_, kMaxTimeout};
   request.deadline = transport_.get_time() + timeout.draw_delay(transport_, request.timeout_count);
-  timer_.fire_within(kMaxScanInterval);
+  timer_.fire_within(budget.scale_interval(kMaxScanInterval));
 }
 
 void Router::handle_deadline(PendingRequest& request) {
@@ -340,23 +346,27 @@ Duration Router::estimate_chain_backlog(const PendingRequest& request) {
   return result;
 }
 
-Duration Router::get_tolerated_latency() const { return std::min(2 * smoothed_latency_, kMinTimeout); }
+Duration Router::get_tolerated_latency() const {
+  return std::min(2 * smoothed_latency_, routes_.get_budget().scale_interval(kMinTimeout));
+}
 
 void Router::handle_timer() {
   const TimePoint now = transport_.get_time();
   const Duration tolerated_latency = get_tolerated_latency();
   const TimePoint overdue_send_time = now - tolerated_latency;
+  const Duration stall_threshold = routes_.get_budget().scale_interval(kStallThreshold);
+  const Duration max_scan_interval = routes_.get_budget().scale_interval(kMaxScanInterval);
   size_t pending_probe_count = routes_.count_pending_probes();
   requests_.for_each_request([&](PendingRequest& request) {
     const Duration overdue_duration = request.is_in_flight() ? overdue_send_time - request.send_time : Duration{};
     if (request.is_in_flight() && request.subscription_time <= now) map_fetcher_.schedule_poll();
-    if (overdue_duration >= kStallThreshold && !request.has_probed && pending_probe_count < kMaxPendingProbes) {
+    if (overdue_duration >= stall_threshold && !request.has_probed && pending_probe_count < kMaxPendingProbes) {
       request.has_probed = true;
       pending_probe_count +=
           routes_.probe_members(routes_.get_route(request.range_index), kMinProbeTimeout + tolerated_latency);
     }
     if (request.deadline <= now) return handle_deadline(request);
-    timer_.fire_within(std::clamp(request.deadline - now, kMinScanInterval, kMaxScanInterval));
+    timer_.fire_within(std::clamp(request.deadline - now, kMinScanInterval, max_scan_interval));
   });
 }
 
