@@ -183,16 +183,21 @@ size_t RouteTable::count_pending_probes() const {
 bool RouteTable::try_start_probe(Peer& peer, Duration timeout) {
   const TimePoint now = transport_.get_time();
   const bool is_new = !peer.silence_deadline;
-  if (is_new) peer.silence_deadline = now + timeout;
+  if (is_new) {
+    peer.silence_deadline = now + timeout;
+    peer.input_expectation_time = TimePoint::max();
+  }
   if (peer.connections.empty()) return is_new;
-  if (is_new) transport_.send_frame(peer.connections.front(), encode_message(ClientHeartbeat{}));
-  // The transport replaces a connection whose expected input is late. If thousands of clients did that to a server that
-  // is only overloaded, their handshakes would keep it so.
-  const Duration grace_period = budget_.get_extra_delay(kAnswerPacing);
-  if (is_new) peer.is_input_expected = false;
-  if ((grace_period == Duration{} || *peer.silence_deadline + grace_period <= now) &&
-      !std::exchange(peer.is_input_expected, true))
+  if (is_new) {
+    transport_.send_frame(peer.connections.front(), encode_message(ClientHeartbeat{}));
+    // The transport replaces a connection whose expected input is late. If thousands of clients did that to a server
+    // that is only overloaded, their handshakes would keep it so.
+    peer.input_expectation_time = now + budget_.get_extra_delay(kAnswerPacing);
+  }
+  if (peer.input_expectation_time <= now) {
+    peer.input_expectation_time = TimePoint::max();
     transport_.expect_input(peer.connections.front());
+  }
   return is_new;
 }
 

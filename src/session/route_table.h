@@ -37,9 +37,9 @@ class RouteTable {
     TimePoint reconnect_time;  // Until then, only a request to this peer opens a connection.
     /// Set by a probe or a failed connection, until the next frame. Once it has passed, requests avoid this peer.
     std::optional<TimePoint> silence_deadline;
-    bool is_input_expected = false;      // The transport awaits the answer to the latest probe.
-    bool has_aborted_handshake = false;  // Since a connection last opened.
-    Duration link_backlog{};             // As last reported, if that was a sign of congestion.
+    TimePoint input_expectation_time = TimePoint::max();  // For the answer to the pending probe.
+    bool has_aborted_handshake = false;                   // Since a connection last opened.
+    Duration link_backlog{};                              // As last reported, if that was a sign of congestion.
     TimePoint backlog_report_time;
   };
 

@@ -42,6 +42,24 @@ TEST_F(ListenerTest, SeveralAcceptorsDispatchEachConnectionOfABurstOnce) {
   EXPECT_TRUE(client.close_reasons.empty());
 }
 
+TEST_F(ListenerTest, QueuedHandshakesOfWorkersCompleteAndABroadcastReachesThemAll) {
+  constexpr size_t kWorkerCount = 300;  // More than one flush of a server writes to.
+  const Endpoint endpoint = start_listener({credentials.secret, Encryption::kAlways});
+  EventLoop worker_loop({.secret = credentials.secret, .is_worker = true});
+  RecordingHandler workers;
+  for (size_t count = 0; count < kWorkerCount; ++count) worker_loop.open_connection(endpoint, workers);
+  const auto run_both_until = [&](const auto& list) {
+    run_until([&] {
+      worker_loop.run_iteration(0s);
+      return list.size() == kWorkerCount;
+    });
+  };
+  run_both_until(server.connections);
+  for (const ConnectionId connection : server.connections) loop.send_frame(connection, make_frame(16));
+  run_both_until(workers.frames);
+  EXPECT_TRUE(workers.close_reasons.empty());
+}
+
 TEST_F(ListenerTest, HostNameReachesAnIpv4Listener) {
   const Endpoint endpoint{fmt::format("localhost:{}", HostPort::parse(start_listener(credentials).address).port)};
   connect_and_wait(endpoint);

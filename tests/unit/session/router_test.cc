@@ -103,6 +103,40 @@ TEST_F(RouterTest, PollsForAMapButQueuesNoDuplicateBehindABacklog) {
   EXPECT_THAT(polled_roles, ElementsAre('m', 's'));
 }
 
+TEST_F(RouterTest, AStalledClientSendsLessTheMoreClientsTheServersReport) {
+  struct Traffic {
+    size_t poll_count;
+    size_t refused_count;
+  };
+  const auto measure_stall = [&](uint64_t client_count) {
+    client_count_ = client_count;
+    transport_.take_frames(FrameType::kMapRequest);
+    const CallId pull = pull_rows({lower_id_});
+    size_t refused_count = 0;
+    for (Duration time{}; time < 1s; time += 1ms) {
+      for (const auto& sent : transport_.take_frames(FrameType::kRequest)) {
+        send_reply({sent, get_header<RequestHeader>(sent.frame)}, ReplyCode::kRetry);
+        ++refused_count;
+      }
+      transport_.advance_time(1ms);
+    }
+    session_->finish_call(pull, {});
+    transport_.take_frames(FrameType::kRequest);
+    return Traffic{transport_.take_frames(FrameType::kMapRequest).size(), refused_count};
+  };
+  const Traffic few = measure_stall(RetryBudget::kUnpacedClientCount);
+  const Traffic many = measure_stall(16000);
+  EXPECT_GE(few.refused_count, 9U);
+  EXPECT_LE(many.refused_count, 4U);
+  EXPECT_GE(few.poll_count, 2 * many.poll_count);
+
+  pull_rows({lower_id_});
+  take_request(kPull);
+  advance_epoch();
+  send_message("s1", MapUpdate{map_});
+  EXPECT_EQ(take_request(kPull).header.epoch, map_.ranges[0].epoch) << "a new map must cause a resend at once";
+}
+
 TEST_F(RouterTest, QueuesNoDuplicateBehindTheBacklogOfItsSocket) {
   pull_rows({lower_id_});
   transport_.connections.at(take_request(kPull).connection).path.unsent_bytes = kMiB;
