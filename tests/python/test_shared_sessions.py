@@ -33,7 +33,7 @@ def connect_ranks(cluster, worker_id, **options):
         yield ranks
     finally:
         for client in reversed(ranks):
-            with contextlib.suppress(chainps.ClosedError, chainps.SupersededError):
+            with contextlib.suppress(chainps.ClosedError, chainps.SupersededError, chainps.InvalidArgumentError):
                 client.close()
 
 
@@ -143,6 +143,21 @@ def test_new_ranks_supersede_running_ones_and_continue_their_steps(ranks, cluste
             with pytest.raises(chainps.SupersededError):
                 future.result()
         run_on_ranks(lambda rank: rank.push({table: ([1], [[-1, -1.001]])}), successors)
+    assert read_rows(table, [1]) == [[3, 3]]
+
+
+def test_refused_pending_step_stops_the_later_ones(cluster, table, name):
+    with connect_ranks(cluster, name, max_pending_steps=4) as ranks:
+        for _ in range(3):  # No step is complete yet, so none has failed.
+            for rank in ranks[:-1]:
+                rank.push({table: ([1], [[-1, -1]])}, lr=1)
+        for learning_rate in (1, 2, 1):
+            with contextlib.suppress(chainps.InvalidArgumentError):
+                ranks[-1].push({table: ([1], [[-1, -1]])}, lr=learning_rate)
+        for rank in ranks:
+            with pytest.raises(chainps.InvalidArgumentError, match="step 2 failed"):
+                rank.flush()
+            assert rank.last_step == 1
     assert read_rows(table, [1]) == [[3, 3]]
 
 
