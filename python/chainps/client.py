@@ -54,7 +54,7 @@ _repeating_thread = threading.local()
 
 
 def connect(
-    cluster_file: str | os.PathLike[str],
+    cluster_file: str | os.PathLike[str] | None = None,
     worker_id: str | None = None,
     *,
     timeout: float | None = None,
@@ -68,6 +68,7 @@ def connect(
     """Opens a session with the cluster that `cluster_file` describes.
 
     Args:
+        cluster_file: None selects the path in the environment variable CHAINPS_CLUSTER.
         worker_id: Names the worker across restarts, so that it can resume after `last_step`. A newer client with the
             same id supersedes this one.
         timeout: The default timeout of every blocking call, this one included, in seconds. None selects 60.
@@ -86,6 +87,8 @@ def connect(
     if worker_id == "":
         raise InvalidArgumentError("worker_id must not be empty; None selects an anonymous worker")
     max_pending_steps = convert_integer("max_pending_steps", max_pending_steps, maximum=2**32 - 1)
+    if cluster_file is None and not (cluster_file := os.environ.get("CHAINPS_CLUSTER")):
+        raise InvalidArgumentError("cluster_file is None, and the environment variable CHAINPS_CLUSTER is not set")
     check_type("cluster_file", cluster_file, str | os.PathLike, "a path")
     arguments = (
         "" if worker_id is None else convert_string("worker_id", worker_id),

@@ -57,11 +57,11 @@ std::vector<std::optional<Client>> connect_clients(const WorkerProcessOptions& o
   };
   // The ranks of a session wait for each other, so each has its own thread.
   const size_t total_thread_count = std::min(kMaxConcurrentConnects * workload.ranks_per_session, clients.size());
-  std::vector<std::future<void>> threads;
+  std::vector<std::future<void>> threads(total_thread_count);
   for (size_t first_index = 0; first_index < total_thread_count; ++first_index) {
-    threads.push_back(std::async(std::launch::async, [&, first_index] {
+    threads[first_index] = std::async(std::launch::async, [&, first_index] {
       for (size_t index = first_index; index < clients.size(); index += total_thread_count) connect_worker(index);
-    }));
+    });
   }
   for (std::future<void>& thread : threads) thread.get();
   return clients;

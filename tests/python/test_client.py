@@ -216,3 +216,12 @@ def test_empty_ids_select_no_block_of_a_tensor(client, name):
     tensor.push([], np.empty((0, tensor.dim)))
     assert client.last_step == 1
     assert not tensor.pull().any()
+
+
+def test_cluster_file_defaults_to_the_environment_variable(cluster, monkeypatch):
+    monkeypatch.delenv("CHAINPS_CLUSTER", raising=False)
+    with pytest.raises(chainps.InvalidArgumentError, match=r"cluster_file.*CHAINPS_CLUSTER"):
+        chainps.connect()
+    monkeypatch.setenv("CHAINPS_CLUSTER", str(cluster.cluster_file))
+    with chainps.connect() as client:
+        assert client.cluster_file == cluster.cluster_file
