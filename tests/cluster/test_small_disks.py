@@ -108,14 +108,6 @@ def run_large_pushes(cluster, size_mib, pending_push_count):
         assert (create_tensor(client).pull() == -sum(push_counts)).all()
 
 
-def report_failed_write(cluster):
-    """Call it after the test's other assertions, which hold in any case."""
-    try:
-        check_no_write_failed(cluster)
-    except AssertionError:
-        pytest.xfail("during large pushes, a snapshot's write sometimes finds the disk full and is retried")
-
-
 @pytest.mark.parametrize("member_index", [0, 2])
 def test_crash_during_large_pushes_does_not_fill_the_disks(namespace_cluster, member_index):
     cluster = namespace_cluster
@@ -123,7 +115,7 @@ def test_crash_during_large_pushes_does_not_fill_the_disks(namespace_cluster, me
     member = cluster.get_chain()[member_index]
     with run_large_pushes(cluster, TENSOR_MIB, pending_push_count=2):
         cluster.kill_nodes(member)
-    report_failed_write(cluster)
+    check_no_write_failed(cluster)
 
 
 @pytest.mark.xfail(reason="large pushes queue on small disks", raises=chainps.TimeoutError, strict=False)
@@ -196,7 +188,7 @@ def test_pauses_during_large_pushes_to_two_ranges_do_not_fill_the_disks(namespac
             time.sleep(1)
             cluster.resume_nodes(name)
             time.sleep(2)
-    report_failed_write(cluster)
+    check_no_write_failed(cluster)
 
 
 def test_files_shrink_after_a_table_is_dropped(cluster):
