@@ -35,6 +35,7 @@ def test_padding_stays_zero_after_its_row_has_expired(client, name):
         assert time.monotonic() < deadline
         time.sleep(0.1)
     assert model(torch.tensor([0, 1])).tolist() == [[0] * 4, initial_row.tolist()]
+    assert model.state_dict()["weight"][:2].tolist() == [[0] * 4, initial_row.tolist()]
 
 
 def test_a_repeated_batch_does_not_delete_again(cluster, name):

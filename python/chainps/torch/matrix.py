@@ -80,8 +80,19 @@ class TableMatrix:
         return self.setup.admit_write(self.table, operator_name, ids, extent)
 
     def read_rows(self, ids: range) -> Rows:
+        return self._restore_padding(ids, self._read_stored_rows(ids))
+
+    def _read_stored_rows(self, ids: range) -> Rows:
         self.check_size(len(ids))
         return self.pull_exact_rows(np.arange(ids.start, ids.stop))
+
+    def _restore_padding(self, ids: range, rows: Rows) -> Rows:
+        """A padding row that a RowPolicy has removed reads as its initial value, but stands for zeros."""
+        if self._padding_id is not None and self._padding_id in ids:
+            row = rows[self._padding_id - ids.start]
+            if np.array_equal(row, compute_initial_rows(self.table, np.array([self._padding_id]))[0]):
+                row[:] = 0
+        return rows
 
     def pull_exact_rows(self, ids: NDArray[np.int64]) -> Rows:
         """In setup, returns the proposal for those that are not initialized."""
@@ -105,8 +116,8 @@ class TableMatrix:
         elif self.setup.is_proposing:
             yield self.setup.propose_rows(self.table)[ids.start : ids.stop]
         else:
-            old_rows = self.read_rows(ids)
-            yield (rows := old_rows.copy())
+            old_rows = self._read_stored_rows(ids)
+            yield (rows := self._restore_padding(ids, old_rows.copy()))
             edit_rows(self.table, np.arange(ids.start, ids.stop), old_rows, rows, kind, operator_name)
 
     def load_rows(self, load: Load) -> None:

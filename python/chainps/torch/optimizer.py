@@ -295,5 +295,5 @@ def _check_options(group: dict[str, Any]) -> None:
         if key in _UNSUPPORTED_OPTIONS and value:
             raise InvalidArgumentError(
                 f"{key}={value} cannot apply to parameters on the servers, whose groups set only lr; pass the update "
-                "rule to the module, as in optimizer=chainps.Adam(betas=...), and add a penalty to the loss for decay"
+                "rule to the module, as in optimizer=chainps.Adam(betas=..., weight_decay=...)"
             )
