@@ -87,7 +87,7 @@ run_unit_tests() {
 run_ctest() {
   local preset=$1 source_directory=$2
   build_targets "$preset" "$source_directory/all"
-  ctest --test-dir "$(get_build_directory "$preset")/$source_directory" --parallel "$(get_job_count 1 2048)" \
+  ctest --test-dir "$(get_build_directory "$preset")/$source_directory" --parallel "$(get_job_count 1 1024)" \
     --output-on-failure --no-tests=error --timeout 2400 "${@:3}"
 }
 

@@ -105,6 +105,19 @@ def test_up_names_the_external_servers_that_it_waits_for(cluster, start_process,
     assert push_row(cluster) == 2
 
 
+def test_up_continues_with_an_external_server_beside_its_own(cluster, start_process, start_servers):
+    cluster.start("--threads", 1, ranges=4)
+    (server,) = start_servers()
+    wait_for_ring(cluster, 4)
+    push_row(cluster)
+    cluster.stop()
+    server.wait(TIMEOUT_S)
+    up = start_process("chainps", "up", "--data-dir", cluster.data_directory)
+    start_servers()
+    wait_until_serving(up)
+    assert push_row(cluster) == 2
+
+
 def test_down_waits_for_the_saves_of_external_servers(cluster, start_servers, monkeypatch):
     cluster.start("--threads", 1, ranges=12)
     with monkeypatch.context() as context:
