@@ -32,7 +32,7 @@ namespace {
 std::optional<ServerOptions> wait_for_replacement(const ServerProcess& process, const TerminationSignals& signals) {
   constexpr Duration kReadinessPollInterval = 200ms;
   TimePoint readiness_time;  // Of the next check.
-  for (; !signals.has_pending_signal(); std::this_thread::sleep_for(10ms)) {
+  for (; !signals.has_pending_signal(); signals.wait_for_pending_signal(kReadinessPollInterval / 2)) {
     if (TimePoint::clock::now() >= readiness_time) {
       const bool is_ready = process.is_ready();
       if (is_ready) notify_service_manager();

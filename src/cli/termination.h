@@ -1,5 +1,10 @@
 #pragma once
 
+#include <poll.h>
+#include <sys/signalfd.h>
+#include <unistd.h>
+
+#include <chrono>
 #include <csignal>
 
 namespace chainps {
@@ -35,6 +40,14 @@ class TerminationSignals {
     sigpending(&pending);
     sigandset(&pending, &pending, &signals_);
     return sigisemptyset(&pending) == 0;
+  }
+
+  /// Returns once has_pending_signal(), or after `timeout`.
+  void wait_for_pending_signal(std::chrono::nanoseconds timeout) const {
+    // Without a free descriptor, poll() ignores the entry and only sleeps.
+    pollfd entry{.fd = signalfd(-1, &signals_, SFD_CLOEXEC), .events = POLLIN};
+    poll(&entry, 1, static_cast<int>(timeout / std::chrono::milliseconds(1)));
+    if (entry.fd >= 0) close(entry.fd);
   }
 
  private:
