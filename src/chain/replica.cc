@@ -29,9 +29,7 @@ bool needs_discarded_log(const RangeConfig& previous, const RangeConfig& next, S
 
 }  // namespace
 
-bool Replica::is_needed(const RangeConfig& config, ServerId server) {
-  return contains_value(config.list_referenced_servers(), server);
-}
+bool Replica::is_needed(const RangeConfig& config, ServerId server) { return config.refers_to(server); }
 
 bool Replica::has_all_rows() const {
   return idle_log_ || config_.has_member(server_.id) || (role_ && role_->get_phase() == ReplicaPhase::kCaughtUp);

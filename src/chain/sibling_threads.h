@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -17,11 +18,19 @@ struct ClientEvent {
   bool is_connected = false;
 };
 
+/// A frame between a manager and a thread other than 0. See node/manager_channels.h.
+struct RelayedManagerFrame {
+  ConnectionId channel{};  // Without a connection, `frame` is the thread's report for all managers.
+  Buffer frame;
+  TimePoint post_time;
+};
+
 /// The requests, commit notices and replies that one loop iteration passes to another thread of the server.
 struct FrameBatch {
   std::vector<ClientEvent> client_events;  // They take effect before `frames`, whose replies need them.
   std::vector<Buffer> frames;
   std::shared_ptr<void> receipt;  // Its destruction tells the sender that the frames have been handled.
+  std::optional<RelayedManagerFrame> manager_frame;
 };
 
 /// Makes the thread `thread_index` call ServerNode::handle_sibling_frames(), in the order of posting.

@@ -103,6 +103,22 @@ Duration compute_quarantine_limit(const ClusterMap& map, const ServerViews& serv
   return limit;
 }
 
+/// Returns the servers whose next frame is overdue at this manager, or at a chain neighbour.
+std::set<ServerId> list_silent_servers(const ServerViews& servers, TimePoint now) {
+  constexpr Duration kMinSilence = 3 * kHeartbeatInterval / 2;
+  std::set<ServerId> silent_servers;
+  for (const auto& [id, server] : servers) {
+    if (!server.is_available()) continue;
+    if (server.get_silence(now) >= kMinSilence) silent_servers.insert(id);
+    for (const ThreadView& thread : server.threads) {
+      for (const LinkReport& link : thread.heartbeat.links) {
+        if (link.is_closed || link.silence >= kMinSilence) silent_servers.insert(link.peer);
+      }
+    }
+  }
+  return silent_servers;
+}
+
 void index_ranges(const ClusterMap& map, ServerViews& servers) {
   for (auto& [id, server] : servers) server.range_indexes.clear();
   for (uint32_t index = 0; index < map.ranges.size(); ++index) {
@@ -157,7 +173,8 @@ bool FailureDetector::record_heartbeat(ServerHeartbeat heartbeat, ConnectionId c
   if (heartbeat.thread_index != 0) heartbeat.registry = {};
   if (heartbeat.thread_index == 0) server.relayed_registry.reset();
   if (thread.connection != connection) connection_servers_[connection] = server.info.id;
-  thread = {now, std::move(heartbeat), connection};
+  const TimePoint receive_time = now + heartbeat.time_offset;
+  thread = {receive_time, std::move(heartbeat), connection};
   const auto has_overdue_peer = [&](const LinkReport& link) {
     const auto peer = link.silence > kHeartbeatInterval ? servers_.find(link.peer) : servers_.end();
     return peer != servers_.end() && suspicion_.is_overdue(peer->second, now);
@@ -238,6 +255,7 @@ void FailureDetector::update_map(const ClusterMap& map, TimePoint now) {
     }
     if (server.state == ServerState::kEvicted && map.is_available(id)) suspicion_.record_readmission(server);
     if (server.state != ServerState::kCrashed) server.verdict_time = now;
+    if (record != nullptr && server.state != record->state) suspicion_.record_state_change(id, now);
     server.state = record != nullptr ? std::optional(record->state) : std::nullopt;
     if (server.state == ServerState::kRemoved) server.is_removed = true;
     if (server.state == ServerState::kStopped) server.stop = {id, StopPhase::kStopped};
@@ -411,6 +429,7 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
   if (is_current && observations.failures.empty()) {
     observations.failures = find_link_failures(map, servers_, failure_timeout_, now);
   }
+  if (!observations.failures.empty()) observations.silent_servers = list_silent_servers(servers_, now);
   return observations;
 }
 

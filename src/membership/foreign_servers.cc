@@ -3,7 +3,7 @@
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
-#include "wire/codec.h"
+#include "wire/thread_channels.h"
 
 namespace chainps {
 namespace {
@@ -70,7 +70,7 @@ void ForeignServers::handle_heartbeat(ConnectionId connection, const ServerHeart
                                            : write_error("{}", server.description);
   if (relation == HistoryRelation::kReplaced) {
     const ServiceSuspension suspension{heartbeat.cluster_id, {StatusCode::kWrongCluster, server.description}};
-    transport_.send_frame(connection, encode_message(suspension));
+    send_on_channel(transport_, connection, encode_message(suspension));
   }
 }
 

@@ -22,7 +22,8 @@ constexpr Duration kMarkerLifetime = 5s;
 
 bool is_valid_heartbeat(const ServerHeartbeat& heartbeat) {
   return heartbeat.server.id != ServerId{} && heartbeat.thread_index < heartbeat.server.thread_count &&
-         heartbeat.server.thread_count <= kMaxServerThreadCount;
+         heartbeat.server.thread_count <= kMaxServerThreadCount &&
+         heartbeat.time_offset < get_heartbeat_interval(SIZE_MAX) && heartbeat.time_offset > -24h;
 }
 
 // Invariant: a manager that may have missed a restore, because it was paused or cut off from the store, gives a new
@@ -81,20 +82,25 @@ ManagerNode::ManagerNode(Transport& transport, ConfigStore& store, const Manager
 
 void ManagerNode::handle_frame(ConnectionId connection, Buffer frame) {
   if (get_frame_type(frame) == LinkPing::kType) return answer_ping(transport_, connection);
-  const auto handler = [&](auto& message) { this->handle_message(connection, message); };
+  const std::optional<ConnectionId> channel = demultiplexer_.route_frame(connection, frame);
+  if (!channel) return;
+  // The handlers of a server's messages take its thread's channel. That of any other sender is its connection.
+  const auto handler = [&](auto& message) { this->handle_message(*channel, message); };
   if (transport_.get_queued_bytes(connection) > kMaxQueuedBytes ||
       !dispatch_message<ServerHeartbeat, StopNotice, MapUpdate, RegistryUpdate, SuspectList, MapRequest,
                         OpenSessionRequest, TableRequest, StatusRequest, ServerActionRequest>(frame, handler)) {
     transport_.close_connection(connection);
-    channels_.remove_connection(connection);
+    for (const ConnectionId closed : demultiplexer_.remove_connection(connection)) channels_.remove_connection(closed);
   }
 }
 
 void ManagerNode::handle_close(ConnectionId connection, CloseReason /*reason*/) {
   catalog_.cancel_changes(connection);
-  channels_.remove_connection(connection);
-  foreign_servers_.remove_connection(connection);
-  early_heartbeats_.erase(connection);
+  for (const ConnectionId channel : demultiplexer_.remove_connection(connection)) {
+    channels_.remove_connection(channel);
+    foreign_servers_.remove_connection(channel);
+    early_heartbeats_.erase(channel);
+  }
   if (detector_.record_disconnection(connection)) schedule_decision();
 }
 
@@ -116,13 +122,13 @@ bool ManagerNode::screen_heartbeat(ConnectionId connection, ServerHeartbeat& hea
     channels_.remove_connection(connection);
     foreign_servers_.handle_heartbeat(connection, heartbeat, relation, get_map());
     if (relation == HistoryRelation::kSuccessor && successor_map_.version == kNoMapVersion)
-      transport_.send_frame(connection, encode_message(MapRequest{}));
+      send_on_channel(transport_, connection, encode_message(MapRequest{}));
     return false;
   }
   foreign_servers_.remove_connection(connection);
   if (foreign_servers_.has_fork()) {
     const ServiceSuspension suspension{get_map().cluster_id, foreign_servers_.check_conflicts()};
-    transport_.send_frame(connection, encode_message(suspension));
+    send_on_channel(transport_, connection, encode_message(suspension));
   }
   return true;
 }
@@ -131,7 +137,8 @@ void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heart
   if (!is_valid_heartbeat(heartbeat) || !screen_heartbeat(connection, heartbeat)) return;
   channels_.answer_heartbeat(connection, heartbeat, publisher_.get_fence(), may_send_map(publisher_, heartbeat));
   if (channels_.is_rejected(connection)) return;
-  if (servers_to_stop_.erase(heartbeat.server.id) > 0) transport_.send_frame(connection, encode_message(StopRequest{}));
+  if (servers_to_stop_.erase(heartbeat.server.id) > 0)
+    send_on_channel(transport_, connection, encode_message(StopRequest{}));
   publisher_.record_reported_version(heartbeat.cluster_id, heartbeat.map_version, heartbeat.promise.fence);
   if (heartbeat.cluster_id == get_map().cluster_id)
     registry_.apply_update({.highest_owner = heartbeat.registry.highest_owner});
@@ -144,9 +151,10 @@ void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heart
   }
   if (heartbeat.thread_index == 0) {
     const auto request = detector_.take_survey_request(heartbeat.server.id);
-    if (request) transport_.send_frame(connection, encode_message(*request));
+    if (request) send_on_channel(transport_, connection, encode_message(*request));
   }
-  if (detector_.record_heartbeat(std::move(heartbeat), connection, transport_.get_time())) schedule_decision();
+  if (detector_.record_heartbeat(std::move(heartbeat), get_channel_connection(connection), transport_.get_time()))
+    schedule_decision();
   if (catalog_replies_.has_responses()) catalog_timer_.fire_within(get_scan_interval());
   if (!opened_sessions_.empty()) answer_timer_.fire_within(get_scan_interval());
 }
@@ -159,7 +167,7 @@ void ManagerNode::handle_message(ConnectionId connection, MapUpdate& update) {
   if (relation != HistoryRelation::kSame || update.map.version <= get_map().version) return;
   ClusterMap map;
   if (!expand_map_update(get_map(), std::move(update), map))
-    return transport_.send_frame(connection, encode_message(MapRequest{}));
+    return send_on_channel(transport_, connection, encode_message(MapRequest{}));
   const Status status = publisher_.offer_map(std::move(map));
   if (!status.is_ok()) channels_.reject_connection(connection, status.message);
 }
@@ -183,7 +191,7 @@ void ManagerNode::handle_message(ConnectionId connection, const MapRequest& requ
   const MapVersion known_version = request.cluster_id == get_map().cluster_id ? request.known_version : kNoMapVersion;
   // A client may be the only reachable witness of a map that the store has lost.
   publisher_.record_reported_version(get_map().cluster_id, known_version);
-  if (get_map().version > known_version) transport_.send_frame(connection, channels_.get_map_frame());
+  if (get_map().version > known_version) send_on_channel(transport_, connection, channels_.get_map_frame());
 }
 
 void ManagerNode::handle_message(ConnectionId connection, const OpenSessionRequest& request) {
@@ -335,15 +343,18 @@ MapVersion ManagerNode::get_checkpoint_map_version() const {
 void ManagerNode::handle_tick() {
   tick_timer_.fire_within(kHeartbeatInterval);
   detector_.handle_tick(transport_.get_time());
-  progress_.handle_tick(transport_.get_time());
+  // Most reports are no newer than this interval, and each pass over the servers costs in proportion to it.
+  const Duration report_interval = get_heartbeat_interval(get_map().servers.size());
+  const bool is_review_due = ++tick_count_ % (report_interval / kHeartbeatInterval) == 0;
+  if (is_review_due) progress_.handle_tick(transport_.get_time(), report_interval);
   peers_.send_suspects(detector_.list_suspects(transport_.get_time()), detector_.get_crash_votes(),
                        detector_.list_suspected_registries(transport_.get_time()));
-  update_probes();
+  if (is_review_due) update_probes();
   recoveries_.handle_tick();
   catalog_replies_.send_stored_responses();
   detector_.set_catalog_stalled(catalog_replies_.get_longest_wait() >= settings_.failure_timeout);
-  channels_.set_prefault_hints(compute_prefault_hints(get_map(), detector_.get_servers()));
-  reconfigure_cluster();
+  if (is_review_due) channels_.set_prefault_hints(compute_prefault_hints(get_map(), detector_.get_servers()));
+  if (is_review_due || !settled_observations_) reconfigure_cluster();
 }
 
 void ManagerNode::load_registry() {

@@ -21,6 +21,7 @@
 #include "membership/server_channels.h"
 #include "membership/table_catalog.h"
 #include "wire/admin_messages.h"
+#include "wire/thread_channels.h"
 
 namespace chainps {
 
@@ -106,6 +107,7 @@ class ManagerNode : public ConnectionHandler {
   TableCatalog catalog_;
   FailureDetector detector_;
   ProgressMonitor progress_{get_map(), detector_.get_servers(), settings_.failure_timeout};
+  ChannelDemultiplexer demultiplexer_;
   ServerChannels channels_;
   ForeignServers foreign_servers_{transport_};
   ClusterMap successor_map_;
@@ -116,6 +118,7 @@ class ManagerNode : public ConnectionHandler {
   DropCompleter drop_completer_{transport_, registry_, get_map()};
   std::map<ServerId, LivenessProbe> probes_;
   std::optional<Observations> settled_observations_;  // These need no change to the current map.
+  int64_t tick_count_ = 0;
   TimePoint decision_time_;
   TimePoint map_time_;
   std::set<ServerId> servers_to_stop_;  // Each gets a StopRequest in answer to its next heartbeat.

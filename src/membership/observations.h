@@ -66,6 +66,8 @@ struct Observations {
   bool is_map_idle = false;  // It has not changed for so long that absent servers are no longer expected back.
   std::set<ServerId> heard_absent_servers;  // Only while the map is idle. They do not serve, but are still running.
   MapVersion checkpoint_map_version{};      // In which this cluster's newest saved checkpoint began.
+  std::set<ServerId>
+      silent_servers;  // Only with `failures`. They may have failed too, so they are the last substitutes.
 
   bool operator==(const Observations&) const = default;
 };

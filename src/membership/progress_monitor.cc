@@ -40,7 +40,7 @@ std::set<ServerId> list_busy_servers(const ClusterMap& map) {
 }  // namespace
 
 void ProgressMonitor::update_domain_backoffs() {
-  for (auto& [domain, backoff] : domain_backoffs_) backoff.elapsed_time += kHeartbeatInterval;
+  for (auto& [domain, backoff] : domain_backoffs_) backoff.elapsed_time += tick_interval_;
   std::erase_if(domain_backoffs_,
                 [](const auto& entry) { return entry.second.elapsed_time > kDomainBackoffRetention; });
   auto known = serving_domains_.begin();
@@ -72,12 +72,13 @@ std::set<std::string> ProgressMonitor::list_backoff_domains() const {
   return domains;
 }
 
-void ProgressMonitor::handle_tick(TimePoint now) {
+void ProgressMonitor::handle_tick(TimePoint now, Duration interval) {
+  tick_interval_ = interval;
   std::erase_if(eviction_times_, [&](TimePoint time) { return now - time > kEvictionRetention; });
   update_servers(now);
   summarize_servers();
   update_ranges(now);
-  slow_servers_.handle_tick(now);
+  slow_servers_.handle_tick(now, interval);
   update_domain_backoffs();
 }
 
@@ -94,7 +95,7 @@ void ProgressMonitor::update_servers(TimePoint now) {
 
     const MapVersion version = get_adopted_version(*std::ranges::min_element(server.threads, {}, get_adopted_version));
     const bool is_stuck = std::exchange(progress.map_version, version) == version && version < map_.version;
-    progress.map_lag = is_stuck ? progress.map_lag + kHeartbeatInterval : 0s;
+    progress.map_lag = is_stuck ? progress.map_lag + tick_interval_ : 0s;
 
     progress.store_error.clear();
     for (const ThreadView& thread : server.threads) {
@@ -102,7 +103,7 @@ void ProgressMonitor::update_servers(TimePoint now) {
         progress.store_error = thread.heartbeat.write_error;
     }
     progress.store_failure_duration =
-        progress.store_error.empty() ? 0s : progress.store_failure_duration + kHeartbeatInterval;
+        progress.store_error.empty() ? 0s : progress.store_failure_duration + tick_interval_;
 
     // A long queue for few file threads explains a stall, but is no fault of the disk.
     progress.disk_delay = {};
@@ -111,7 +112,7 @@ void ProgressMonitor::update_servers(TimePoint now) {
       progress.disk_delay = std::max(progress.disk_delay, delay);
     }
     progress.smoothed_disk_delay += (std::min(progress.disk_delay, failure_timeout_) - progress.smoothed_disk_delay) /
-                                    (kDiskTimeConstant / kHeartbeatInterval);
+                                    (kDiskTimeConstant / tick_interval_);
   }
   heard_servers_.erase(entry, heard_servers_.end());
 }
@@ -148,9 +149,9 @@ void ProgressMonitor::update_ranges(TimePoint now) {
     if (earlier.participants != progress.participants) continue;
     progress.restart_count = earlier.restart_count + (earlier.epoch != range.epoch ? 1 : 0);
     if (!has_work || earlier.applied_index != progress.applied_index) continue;
-    progress.stall = earlier.stall + kHeartbeatInterval;
+    progress.stall = earlier.stall + tick_interval_;
     if (has_short_queues(range, servers_, failure_timeout_ / 2, now)) {
-      progress.unexplained_stall = earlier.unexplained_stall + kHeartbeatInterval;
+      progress.unexplained_stall = earlier.unexplained_stall + tick_interval_;
     }
   }
 }

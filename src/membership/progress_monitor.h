@@ -27,8 +27,8 @@ class ProgressMonitor {
   ProgressMonitor(const ClusterMap& map, const ServerViews& servers, Duration failure_timeout)
       : map_(map), servers_(servers), failure_timeout_(failure_timeout) {}
 
-  /// Call it every kHeartbeatInterval.
-  void handle_tick(TimePoint now);
+  /// Call it every `interval`.
+  void handle_tick(TimePoint now, Duration interval = kHeartbeatInterval);
   [[nodiscard]] std::vector<ServerFailure> list_failures() const;
   void remove_faulty_candidates(std::vector<ServerInfo>& candidates) const;
   [[nodiscard]] std::set<ServerId> list_slow_servers() const { return slow_servers_.list_replaced_servers(); }
@@ -85,6 +85,7 @@ class ProgressMonitor {
   const ClusterMap& map_;
   const ServerViews& servers_;
   Duration failure_timeout_;
+  Duration tick_interval_{};
   SlowServerDetector slow_servers_{map_, servers_, failure_timeout_ / 2};
   std::map<ServerId, ServerProgress> heard_servers_;
   // Summaries of `heard_servers_`, with which each of them is compared.

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "membership/map_recovery.h"
-#include "wire/codec.h"
+#include "wire/thread_channels.h"
 
 namespace chainps {
 namespace {
@@ -22,13 +22,13 @@ void ServerChannels::answer_heartbeat(ConnectionId connection, const ServerHeart
   // Versions of different clusters are not comparable.
   const ClusterId previous_cluster = std::exchange(channel.cluster_id, heartbeat.cluster_id);
   if (previous_cluster != ClusterId{} && previous_cluster != heartbeat.cluster_id) channel.map_version = kNoMapVersion;
-  if (channel.is_rejected || transport_.get_queued_bytes(connection) > 0) return;
+  if (channel.is_rejected || is_backlogged(get_channel_connection(connection))) return;
 
   channel.map_version = std::max(channel.map_version, heartbeat.map_version);
   send_map(connection, channel);
   request_map(connection, channel, heartbeat.map_version);
   if (fence && heartbeat.promise.fence.min_version < fence->min_version) {
-    transport_.send_frame(connection, encode_message(MapFenceRequest{cluster_id_, *fence}));
+    send_on_channel(transport_, connection, encode_message(MapFenceRequest{cluster_id_, *fence}));
   }
   if (!channel.is_first_thread) return;
   if (map_version_ != kNoMapVersion && heartbeat.cluster_id == cluster_id_)
@@ -36,8 +36,15 @@ void ServerChannels::answer_heartbeat(ConnectionId connection, const ServerHeart
   const auto hint = prefault_hints_.find(heartbeat.server.id);
   const uint64_t prefault_bytes = hint == prefault_hints_.end() ? 0 : hint->second;
   if (std::exchange(channel.prefault_bytes, prefault_bytes) != prefault_bytes) {
-    transport_.send_frame(connection, encode_message(PrefaultHint{prefault_bytes}));
+    send_on_channel(transport_, connection, encode_message(PrefaultHint{prefault_bytes}));
   }
+}
+
+// The answers to the other threads' reports of the same heartbeat are no backlog.
+bool ServerChannels::is_backlogged(ConnectionId connection) {
+  const std::pair current(connection, transport_.get_time());
+  if (transport_.get_queued_bytes(connection) == 0) last_idle_connection_ = current;
+  return last_idle_connection_ != current;
 }
 
 void ServerChannels::reject_connection(ConnectionId connection, std::string_view reason) {
@@ -69,7 +76,7 @@ void ServerChannels::broadcast_registry() {
   for (const Buffer& frame :
        registry_.encode_updates(std::exchange(broadcast_version_, registry_.get_version()), cluster_id_)) {
     for (const auto& [connection, channel] : channels_) {
-      if (channel.is_first_thread && !channel.is_rejected) transport_.send_frame(connection, frame);
+      if (channel.is_first_thread && !channel.is_rejected) send_on_channel(transport_, connection, frame);
     }
   }
 }
@@ -85,7 +92,7 @@ void ServerChannels::send_map(ConnectionId connection, Channel& channel) {
   const Buffer& frame =
       map_frames_.get_frame(std::exchange(channel.needs_whole_map, false) ? kNoMapVersion : known_version);
   sent_map_bytes_ += kBytesPerSocketWrite + frame.size();
-  transport_.send_frame(connection, frame);
+  send_on_channel(transport_, connection, frame);
 }
 
 void ServerChannels::send_delayed_maps() {
@@ -111,17 +118,17 @@ void ServerChannels::request_map(ConnectionId connection, Channel& channel, MapV
   if (server_version <= std::max(map_version_, channel.requested_version) || now < next_request_time_) return;
   channel.requested_version = server_version;
   next_request_time_ = now + kHeartbeatInterval / 5;
-  transport_.send_frame(connection, encode_message(MapRequest{map_version_}));
+  send_on_channel(transport_, connection, encode_message(MapRequest{map_version_}));
 }
 
 void ServerChannels::exchange_registry(ConnectionId connection, const RegistryVersion& server_version) {
   const RegistryVersion version = registry_.get_version();
   if (!registry_.has_prefix(server_version))
-    transport_.send_frame(connection, encode_message(RegistryRequest{version}));
+    send_on_channel(transport_, connection, encode_message(RegistryRequest{version}));
   // Only the copy with more changes can tell what the other lacks.
   if (version.change_count < server_version.change_count) return;
   for (Buffer& frame : registry_.encode_updates(server_version, cluster_id_))
-    transport_.send_frame(connection, std::move(frame));
+    send_on_channel(transport_, connection, std::move(frame));
 }
 
 }  // namespace chainps

@@ -9,8 +9,8 @@
 
 namespace chainps {
 
-/// The connections on which heartbeats arrive. Over them the manager and each server exchange whichever map and
-/// registry are newer.
+/// The channels (wire/thread_channels.h) on which heartbeats arrive, here called connections. Over them the manager and
+/// each server thread exchange whichever map and registry are newer.
 class ServerChannels {
  public:
   /// `registry` and `map` are the manager's current ones.
@@ -49,6 +49,7 @@ class ServerChannels {
     bool needs_whole_map = false;
   };
 
+  bool is_backlogged(ConnectionId connection);
   void send_map(ConnectionId connection, Channel& channel);
   void send_delayed_maps();
   void request_map(ConnectionId connection, Channel& channel, MapVersion server_version);
@@ -65,6 +66,7 @@ class ServerChannels {
   std::set<ConnectionId> delayed_connections_;
   Timer send_timer_{transport_, [this] { send_delayed_maps(); }};
   RegistryVersion broadcast_version_;
+  std::pair<ConnectionId, TimePoint> last_idle_connection_;
   TimePoint next_request_time_;
   std::map<ServerId, uint64_t> prefault_hints_;
 };

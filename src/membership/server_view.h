@@ -27,7 +27,7 @@ struct LinkHealth {
 };
 
 struct ThreadView {
-  TimePoint receive_time;  // Before the first heartbeat: when the manager learned of the server.
+  TimePoint receive_time;  // With ServerHeartbeat::time_offset. At first: when the manager learned of the server.
   ServerHeartbeat heartbeat;
   ConnectionId connection{};  // On which `heartbeat` arrived.
   bool is_disconnected = false;
@@ -91,7 +91,7 @@ struct ServerView {
   }
   /// Returns the silence of the thread that has been silent the longest.
   [[nodiscard]] Duration get_silence(TimePoint now) const {
-    return now - std::ranges::min_element(threads, {}, &ThreadView::receive_time)->receive_time;
+    return now - std::min(now, std::ranges::min_element(threads, {}, &ThreadView::receive_time)->receive_time);
   }
   /// Another manager may have readmitted the server before its first heartbeat reached this one.
   [[nodiscard]] Duration get_silence_since_admission(TimePoint now) const {

@@ -37,7 +37,7 @@ constexpr double kSevereLagMs = 200;
 constexpr Duration kMinExcludedSlowTime = kSlowServerTimeout / 2;
 constexpr Duration kMinExclusion = 30s;
 constexpr Duration kMaxExclusion = 30min;
-constexpr Duration kExclusionDecayPerTick = kHeartbeatInterval / 16;
+constexpr int kExclusionDecayDivisor = 16;
 
 bool has_hot_range(const ServerSpeed& speed, const ServerSpeed& baseline) {
   return speed.cpu_percent >= kSaturatedThreadPercent ||
@@ -102,14 +102,14 @@ bool has_all_participants(const ClusterMap& map) {
 
 }  // namespace
 
-void SlowServerDetector::handle_tick(TimePoint now) {
+void SlowServerDetector::handle_tick(TimePoint now, Duration interval) {
   std::erase_if(records_, [this](const auto& entry) { return !servers_.contains(entry.first); });
-  exclusion_ -= std::min(exclusion_, kExclusionDecayPerTick);
+  exclusion_ -= std::min(exclusion_, interval / kExclusionDecayDivisor);
   const SpeedSurvey survey(servers_, report_lifetime_, now);
   for (const auto& [id, server] : servers_) {
     Record& record = records_[id];
     if (!server.is_available()) {
-      update_evicted_server(id, record);
+      update_evicted_server(id, record, interval);
       continue;
     }
     record.remaining_exclusion = {};
@@ -117,15 +117,15 @@ void SlowServerDetector::handle_tick(TimePoint now) {
     if (std::string reason = diagnose_slow_server(survey, id); !reason.empty() && can_replace(id)) {
       const bool is_severe =
           survey.get_speeds().at(id).lag_ms >= kSevereLagMs && !is_bug_seeded("severe_lag_is_ignored");
-      record.slow_time = std::min(record.slow_time + (is_severe ? 2 : 1) * kHeartbeatInterval, kSlowServerTimeout);
+      record.slow_time = std::min(record.slow_time + (is_severe ? 2 : 1) * interval, kSlowServerTimeout);
       record.reason = std::move(reason);
     } else if (!is_bug_seeded("slow_time_never_falls")) {
-      record.slow_time -= std::min(record.slow_time, kHeartbeatInterval);
+      record.slow_time -= std::min(record.slow_time, interval);
     }
   }
 }
 
-void SlowServerDetector::update_evicted_server(ServerId server, Record& record) {
+void SlowServerDetector::update_evicted_server(ServerId server, Record& record, Duration interval) {
   if (std::exchange(record.slow_time, {}) >= kMinExcludedSlowTime) {
     if (is_bug_seeded("no_exclusion_backoff")) exclusion_ = {};
     record.remaining_exclusion = exclusion_ = std::clamp(2 * exclusion_, kMinExclusion, kMaxExclusion);
@@ -133,7 +133,7 @@ void SlowServerDetector::update_evicted_server(ServerId server, Record& record) 
   }
   // While it holds replicas, it would catch up and take its tokens back.
   if (record.remaining_exclusion > 0s && map_.count_held_ranges(server) == 0)
-    record.remaining_exclusion -= std::min(record.remaining_exclusion, kHeartbeatInterval);
+    record.remaining_exclusion -= std::min(record.remaining_exclusion, interval);
 }
 
 // Speed must not cost a range its second replica, nor leave the cluster with less capacity.

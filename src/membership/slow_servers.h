@@ -23,8 +23,8 @@ class SlowServerDetector {
   SlowServerDetector(const ClusterMap& map, const ServerViews& servers, Duration report_lifetime)
       : map_(map), servers_(servers), report_lifetime_(report_lifetime) {}
 
-  /// Call it every kHeartbeatInterval.
-  void handle_tick(TimePoint now);
+  /// Call it every `interval`.
+  void handle_tick(TimePoint now, Duration interval = kHeartbeatInterval);
   [[nodiscard]] std::optional<ServerFailure> find_failure() const;
   /// Returns why an evicted server may not return yet, or an empty string.
   [[nodiscard]] std::string describe_exclusion(ServerId server) const;
@@ -40,7 +40,7 @@ class SlowServerDetector {
     bool is_replaced = false;
   };
 
-  void update_evicted_server(ServerId server, Record& record);
+  void update_evicted_server(ServerId server, Record& record, Duration interval);
   [[nodiscard]] bool can_replace(ServerId server) const;
 
   const ClusterMap& map_;

@@ -8,6 +8,8 @@
 namespace chainps {
 namespace {
 
+constexpr size_t kAdmissionSampleSize = 3;
+
 bool has_silent_link(const ServerViews& servers, const ServerView& server, Duration failure_timeout, TimePoint now) {
   return std::ranges::any_of(server.links, [&](const auto& link) {
     const auto peer = link.second.silence >= failure_timeout ? servers.find(link.first) : servers.end();
@@ -98,10 +100,9 @@ void plan_surveys(const ClusterMap& map, ServerViews& servers, Duration failure_
       }
     };
     add_peers(list_related_servers(map, servers, *subject));
-    // A server that its chains test needs few further witnesses. Finding the sides of a cut takes more.
-    const bool needs_small_sample =
-        !subject->is_available() && !subject->range_indexes.empty() && holders.size() > 2 * kSurveySampleSize;
-    add_peers(draw_sample(subject->info.id, holders, needs_small_sample ? kSurveySampleSize / 4 : kSurveySampleSize));
+    // A few witnesses tell whether a server is isolated. Finding the sides of a cut takes more.
+    const bool needs_few_witnesses = !subject->is_available() && holders.size() > 2 * kSurveySampleSize;
+    add_peers(draw_sample(subject->info.id, holders, needs_few_witnesses ? kAdmissionSampleSize : kSurveySampleSize));
     if (surveys_evicted) add_peers(draw_sample(subject->info.id, evicted_servers));
   }
 }

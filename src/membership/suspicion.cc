@@ -12,6 +12,13 @@ namespace {
 constexpr int kJitterFactor = 3;
 constexpr Duration kJitterTimeConstant = 4s;
 constexpr Duration kBackoffTimeConstant = 2min;
+/// A start, a resize or the failure of a zone changes the states of at least this many servers in a row. Their maps,
+/// handshakes and copies delay all servers at once, before the measured jitter can show it.
+constexpr size_t kMinBurstChangeCount = 16;
+constexpr Duration kBurstTimeout = 3s;
+/// From this many servers on, the jitter of the worst sixteenth applies to all, instead of that of the median: with
+/// more servers, a rare delay happens to some server more often.
+constexpr size_t kMinTailJitterCount = 32;
 
 }  // namespace
 
@@ -30,6 +37,13 @@ void Suspicion::record_readmission(ServerView& server) const {
   if (!is_bug_seeded("no_timeout_backoff")) server.backoff_timeout = 2 * get_timeout(server);
 }
 
+void Suspicion::record_state_change(ServerId server, TimePoint now) {
+  if (now - std::exchange(last_change_time_, now) >= kBurstTimeout) changed_servers_.clear();
+  if (changed_servers_.size() >= kMinBurstChangeCount) return;
+  changed_servers_.insert(server);
+  burst_start_time_ = now;
+}
+
 void Suspicion::handle_tick(ServerViews& servers) {
   std::vector<Duration> jitters;
   for (auto& [id, server] : servers) {
@@ -39,14 +53,14 @@ void Suspicion::handle_tick(ServerViews& servers) {
       server.backoff_timeout -= server.backoff_timeout / (kBackoffTimeConstant / kHeartbeatInterval);
     if (server.state == ServerState::kServing) jitters.push_back(server.peak_jitter);
   }
-  const auto median = jitters.begin() + std::ssize(jitters) / 2;
-  std::ranges::nth_element(jitters, median);
-  median_jitter_ = jitters.empty() ? Duration{} : *median;
+  const auto common = jitters.begin() + std::ssize(jitters) * (jitters.size() < kMinTailJitterCount ? 8 : 15) / 16;
+  std::ranges::nth_element(jitters, common);
+  common_jitter_ = jitters.empty() ? Duration{} : *common;
 }
 
 Duration Suspicion::get_timeout(const ServerView& server) const {
   const Duration jitter = std::max(is_bug_seeded("own_jitter_is_ignored") ? Duration{} : server.peak_jitter,
-                                   is_bug_seeded("median_jitter_is_ignored") ? Duration{} : median_jitter_);
+                                   is_bug_seeded("median_jitter_is_ignored") ? Duration{} : common_jitter_);
   const Duration timeout = kHeartbeatInterval + kJitterFactor * jitter;
   return std::min(std::max({timeout, server.backoff_timeout, min_timeout_}), max_timeout_);
 }
@@ -62,8 +76,13 @@ bool Suspicion::was_recently_silent(const ServerView& server, TimePoint now) con
 }
 
 Duration Suspicion::get_eviction_timeout(const ClusterMap& map, const ServerViews& servers, const ServerView& server,
-                                         bool has_other_failure) const {
+                                         bool has_other_failure, TimePoint now) const {
   if (server.is_congested()) return kCongestedSilenceFactor * max_timeout_;
+  // Invariant: the load of a burst causes no early suspicion, which would prolong it. An earlier silence is not its
+  // effect.
+  if (changed_servers_.size() >= kMinBurstChangeCount && now - last_change_time_ < kBurstTimeout &&
+      now - server.get_silence_since_admission(now) >= burst_start_time_)
+    return max_timeout_;
   bool is_costly = map.durability == Durability::kDisk;  // A catch-up rewrites the replica's file.
   for (const uint32_t range_index : server.range_indexes) {
     const RangeConfig& range = map.ranges[range_index];
@@ -103,7 +122,7 @@ std::optional<ServerFailure> Suspicion::find_failure(const ClusterMap& map, cons
   if (!server.is_available() || server.is_presumed_dead() || silence <= kHeartbeatInterval) return std::nullopt;
   if (silence >= min_timeout_ && !is_overdue(server, now))
     record_probe(server.backoff_timeout > silence ? "timeout_backed_off" : "timeout_follows_jitter");
-  const Duration timeout = get_eviction_timeout(map, servers, server, has_other_failure);
+  const Duration timeout = get_eviction_timeout(map, servers, server, has_other_failure, now);
   if (silence < timeout) return std::nullopt;
   const auto is_witness = [&](const ThreadView& thread) {
     const auto is_silent = [&](const LinkReport& link) {

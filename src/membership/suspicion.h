@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "membership/observations.h"
 #include "membership/server_index.h"
@@ -18,6 +19,7 @@ class Suspicion {
   void record_heartbeat_gap(ServerView& server, Duration gap, TimePoint now) const;
   void record_eviction(ServerView& server, TimePoint now) const;
   void record_readmission(ServerView& server) const;
+  void record_state_change(ServerId server, TimePoint now);
   /// Call it every kHeartbeatInterval.
   void handle_tick(ServerViews& servers);
 
@@ -37,11 +39,15 @@ class Suspicion {
   /// Returns a longer timeout if the eviction of `server` would cost more than a catch-up, and a shorter one if the map
   /// changes anyway.
   [[nodiscard]] Duration get_eviction_timeout(const ClusterMap& map, const ServerViews& servers,
-                                              const ServerView& server, bool has_other_failure) const;
+                                              const ServerView& server, bool has_other_failure, TimePoint now) const;
 
   Duration min_timeout_;
   Duration max_timeout_;
-  Duration median_jitter_{};
+  Duration common_jitter_{};
+  // The latest run of state changes, none of which was kBurstTimeout after the one before.
+  std::set<ServerId> changed_servers_;  // Only as many as make a burst.
+  TimePoint last_change_time_;
+  TimePoint burst_start_time_;  // When that run became a burst.
 };
 
 }  // namespace chainps

@@ -85,7 +85,8 @@ const TargetChains::Candidate* TargetChains::choose_substitute(const RangeConfig
   const double even_share = map_.replica_count / static_cast<double>(std::max<size_t>(candidates_.size(), 1));
   const size_t first_index = std::ranges::find(map_.ring, range.token_holder) - map_.ring.begin();
   const Candidate* best = nullptr;
-  // Lacks memory; adds no failure domain; is not planned; its holding; its share; its distance on the ring.
+  // Lacks memory or is silent; adds no failure domain; is not planned; its holding; its share; its distance on the
+  // ring.
   std::tuple<bool, bool, bool, Holding, float, size_t> best_rank;
   const auto consider_candidate = [&](const Candidate* candidate, Holding holding) {
     if (candidate == nullptr || contains_value(chain, candidate)) return;
@@ -102,6 +103,7 @@ const TargetChains::Candidate* TargetChains::choose_substitute(const RangeConfig
     std::get<0>(rank) =
         holding != Holding::kReplica &&
         (!budget_.has_memory_for_replica(candidate->id, range) ||
+         (holding == Holding::kNothing && observations_.silent_servers.contains(candidate->id)) ||
          (!range.has_joiner(candidate->id) && !is_independent_of_participants(map_, range, candidate->id)));
     if (best != nullptr && rank >= best_rank) return;
     best = candidate;

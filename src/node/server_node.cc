@@ -47,7 +47,8 @@ ServerNode::ServerNode(Transport& transport, MemorySource& memory, FileSystem& f
       clients_(transport, siblings_, options_.thread_index, options_.limits.client_queue_bytes),
       gateway_(transport, clients_, siblings_, options_.thread_index,
                [this](Buffer request) { replicas_.route_request(std::move(request)); }),
-      managers_(transport, options_.manager_addresses, std::bind_front(&ServerNode::handle_manager_frame, this)),
+      managers_(transport, options_.manager_addresses, options_.info, options_.thread_index, map_, options_.post_batch,
+                std::bind_front(&ServerNode::handle_manager_frame, this)),
       tick_timer_(transport, [this] { handle_tick(); }),
       last_tick_time_(transport.get_time()),
       context_{options_.info.id, options_.thread_index, options_.limits, map_, transport, memory, links_, clients_,
@@ -84,6 +85,7 @@ void ServerNode::handle_close(ConnectionId connection, CloseReason reason) {
 }
 
 void ServerNode::handle_sibling_frames(const FrameBatch& batch) {
+  if (batch.manager_frame) managers_.handle_relayed_frame(*batch.manager_frame);
   for (const ClientEvent& event : batch.client_events) clients_.apply_event(event);
   for (const Buffer& frame : batch.frames) {
     if (get_frame_type(frame) == FrameType::kRequest) {
@@ -137,8 +139,7 @@ Status ServerNode::handle_client_frame(ConnectionId connection, Buffer frame) {
   if (get_frame_type(frame) == FrameType::kRequest && frame.size() >= sizeof(RequestHeader)) {
     gateway_.handle_request(connection, std::move(frame));
   } else if (const auto request = decode_message<MapRequest>(frame)) {
-    if (request->known_version >= map_.version) map_subscriptions_.add_subscription(connection);
-    if (request->known_version < map_.version) answer_map_request(connection, MapRequest{});
+    answer_client_map_request(connection, *request);
   } else if (auto notice = decode_message<CommitNotice>(frame)) {
     if (!gateway_.try_pass_commit(*notice)) replicas_.route_commit(*std::move(notice));
   } else if (auto report = decode_message<WorkerReport>(frame); report && report->latencies.is_valid()) {
@@ -155,13 +156,14 @@ Status ServerNode::handle_client_frame(ConnectionId connection, Buffer frame) {
   return {};
 }
 
-void ServerNode::handle_manager_frame(ConnectionId connection, const Buffer& frame) {
+void ServerNode::handle_manager_frame(ConnectionId channel, const Buffer& frame) {
   if (decode_message<StopRequest>(frame)) {
     if (options_.saves_replicas) return options_.on_stop_request();
-    transport_.send_frame(
-        connection, encode_message(StopNotice{options_.info.id, StopPhase::kRunning, "it was started with --no-save"}));
+    managers_.send_frame(
+        channel, encode_message(StopNotice{options_.info.id, StopPhase::kRunning, "it was started with --no-save"}));
   } else if (const auto request = decode_message<MapRequest>(frame)) {
-    answer_map_request(connection, *request);
+    if (map_.version > request->known_version)
+      managers_.send_frame(channel, map_frames_.get_frame(request->known_version));
   } else if (const auto fence_request = decode_message<MapFenceRequest>(frame)) {
     accept_fence(*fence_request);
   } else if (const auto survey = decode_message<SurveyRequest>(frame)) {
@@ -178,18 +180,18 @@ void ServerNode::handle_manager_frame(ConnectionId connection, const Buffer& fra
     suspend_service(*suspension);
   } else if (const auto query = decode_message<RegistryRequest>(frame)) {
     for (Buffer& reply : registry_.encode_updates(query->known, map_.cluster_id))
-      transport_.send_frame(connection, std::move(reply));
+      managers_.send_frame(channel, std::move(reply));
   } else {
     // A map ends every rebuild, and only a manager that has a map accepts these updates.
     for (Buffer& drops : std::exchange(context_.rebuilt_drops, {}).encode_updates({}, map_.cluster_id))
-      transport_.send_frame(connection, std::move(drops));
-    if (!handle_map_frame(frame)) transport_.send_frame(connection, encode_message(MapRequest{}));
+      managers_.send_frame(channel, std::move(drops));
+    if (!handle_map_frame(frame)) managers_.send_frame(channel, encode_message(MapRequest{}));
   }
 }
 
-void ServerNode::answer_map_request(ConnectionId connection, const MapRequest& request) {
-  const bool is_congested = transport_.get_queued_bytes(connection) > options_.limits.client_queue_bytes;
-  if (map_.version > request.known_version && !is_congested)
+void ServerNode::answer_client_map_request(ConnectionId connection, const MapRequest& request) {
+  if (request.known_version >= map_.version) return map_subscriptions_.add_subscription(connection);
+  if (transport_.get_queued_bytes(connection) <= options_.limits.client_queue_bytes)
     transport_.send_frame(connection, map_frames_.get_frame(request.known_version));
 }
 
@@ -272,7 +274,7 @@ void ServerNode::adopt_other_map() {
   const ClusterMap& previous_map = other_map_;
   if (options_.thread_index == 0) log_availability_change(options_.info.id, previous_map, map_);
   prefetch_server_addresses(transport_, map_, is_map_inherited_ ? nullptr : &previous_map);
-  // Each neighbour has been sent the previous map.
+  // Each neighbour has been sent the previous map, and each subscriber has it.
   const Buffer frame =
       map_frames_.get_frame(previous_map.cluster_id == map_.cluster_id ? previous_map.version : kNoMapVersion);
   is_map_inherited_ = false;
@@ -287,7 +289,7 @@ void ServerNode::adopt_other_map() {
   replicas_.adopt_map(previous_map);
   gateway_.adopt_map(map_, options_.info);
   file_survey_.adopt_map();
-  map_subscriptions_.publish_map(map_.version, map_frames_.get_frame());
+  map_subscriptions_.publish_map(map_.version, frame);
   // The clients have closed their ends, but a partition may have hidden that. Later replies must not be sent there.
   if (is_eviction) clients_.close_connections();
   directory_.remove_obsolete_inherited_files();
@@ -340,7 +342,7 @@ void ServerNode::handle_tick() {
     configuration_file_.store_changes(map_, fence_, registry_);
   }
 
-  if (stop_) return managers_.send_heartbeat(encode_message(stop_->build_notice()));
+  if (stop_) return managers_.send_report(stop_->build_notice());
 
   ServerHeartbeat heartbeat = build_heartbeat();
   if (now - last_sweep_time_ >= kSweepInterval) {
@@ -352,7 +354,7 @@ void ServerNode::handle_tick() {
     last_probe_time_ = now;
     std::ranges::copy(replicas_.probe_owners(), std::back_inserter(heartbeat.abandoned_workers));
   }
-  managers_.send_heartbeat(encode_message(heartbeat));
+  managers_.send_report(std::move(heartbeat));
 }
 
 ServerHeartbeat ServerNode::build_heartbeat() const {

@@ -9,7 +9,7 @@
 #include "node/file_survey.h"
 #include "node/history_guard.h"
 #include "node/loop_delay_monitor.h"
-#include "node/manager_connections.h"
+#include "node/manager_channels.h"
 #include "node/map_subscriptions.h"
 #include "node/node_service.h"
 #include "node/orderly_stop.h"
@@ -76,8 +76,8 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
 
   Status handle_hello(ConnectionId connection, const Buffer& frame);
   Status handle_client_frame(ConnectionId connection, Buffer frame);
-  void handle_manager_frame(ConnectionId connection, const Buffer& frame);
-  void answer_map_request(ConnectionId connection, const MapRequest& request);
+  void handle_manager_frame(ConnectionId channel, const Buffer& frame);
+  void answer_client_map_request(ConnectionId connection, const MapRequest& request);
   [[nodiscard]] bool replaces_cluster(ClusterId cluster) const;
   Status validate_map(const ClusterMap& map);
   /// Returns false if `frame` is a delta of a newer map that does not apply to `map_`.
@@ -113,7 +113,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   SiblingThreads siblings_;
   ClientRegistry clients_;
   Gateway gateway_;
-  ManagerConnections managers_;
+  ManagerChannels managers_;
   PeerSurvey peer_survey_{transport_};
   ThreadLoadMeter load_meter_;
   Timer tick_timer_;

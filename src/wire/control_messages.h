@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -182,7 +183,12 @@ struct SurveyResult {
 
 inline constexpr Duration kHeartbeatInterval = 50ms;
 
-/// Each server thread connects to every manager, and sends this every kHeartbeatInterval and when a phase changes.
+/// Returns the longest time between a server's heartbeats. A manager then receives about 5,000 a second at most.
+constexpr Duration get_heartbeat_interval(size_t server_count) {
+  return std::min<int64_t>(1 + static_cast<int64_t>(server_count / 250), 10) * kHeartbeatInterval;
+}
+
+/// The report of one server thread, which goes to every manager periodically and when it has news: see HeartbeatSender.
 /// The first one registers the server. A manager answers with a MapUpdate if `map_version` is behind.
 struct ServerHeartbeat {
   static constexpr FrameType kType = FrameType::kServerHeartbeat;
@@ -216,6 +222,8 @@ struct ServerHeartbeat {
   bool is_stored_map_stale = false;  // It relies on synced files that no range needs, so new epochs wait for a write.
   ServerId full_server{};            // If not 0, the thread has just refused a push because this server lacks memory.
   uint64_t memory_refusal_count = 0;
+  /// It counts as received this much later: after the longer interval of a large cluster, or before a stuck thread.
+  Duration time_offset{};
 };
 
 /// From a manager to a spare or a joiner: the `allocated_bytes` that it should prepare for. 0 withdraws the hint.

@@ -31,6 +31,7 @@ enum class FrameType : uint32_t {
   kPrefaultHint = 23,
   kCommitNotice = 24,
   kSurveyRequest = 32,
+  kThreadSelector = 33,  // wire/thread_channels.h
   kMapFenceRequest = 40,
   kServiceSuspension = 41,
 

@@ -13,6 +13,7 @@
 #include "wire/codec.h"
 #include "wire/manager_messages.h"
 #include "wire/map_frames.h"
+#include "wire/thread_channels.h"
 #include "wire/worker_report.h"
 
 namespace chainps {
@@ -47,6 +48,7 @@ void for_each_example(const Visitor& visitor) {
                                    ServerHeartbeat{.server = make_server(1), .replicas = {{}}, .links = {{}}},
                                    PrefaultHint{},
                                    SurveyRequest{},
+                                   ThreadSelector{},
                                    LinkHello{},
                                    LinkPing{},
                                    OpenSessionRequest{},

@@ -55,7 +55,7 @@ std::string describe_range(const ClusterMap& map, const RangeConfig& range) {
 
 bool is_periodic_frame(const Buffer& frame) {
   const FrameType type = get_frame_type(frame);
-  return type == FrameType::kServerHeartbeat || type == FrameType::kSuspectList ||
+  return type == FrameType::kServerHeartbeat || type == FrameType::kThreadSelector || type == FrameType::kSuspectList ||
          type == FrameType::kClientHeartbeat || type == FrameType::kLinkPing;
 }
 

@@ -42,5 +42,22 @@ TEST_P(LargeCut, EvictsExactlyTheSmallerSide) {
   run_scenario(make_large_options(), script, 2);
 }
 
+// From 250 servers on, heartbeats are sent less often.
+TEST(LargeCluster, APausedThirdReturnsAndNoOtherServerIsEvicted) {
+  const auto script = [](Scenario& scenario) {
+    const std::vector<SimulatedServer*> servers = scenario.cluster.list_live_servers();
+    scenario.train_for(1s);
+    for (size_t index = 0; index < servers.size(); index += 3) servers[index]->pause();
+    scenario.train_for(1s);
+    for (size_t index = 0; index < servers.size(); ++index)
+      EXPECT_EQ(scenario.cluster.get_map().is_available(servers[index]->info.id), index % 3 != 0) << index;
+    for (size_t index = 0; index < servers.size(); index += 3) servers[index]->resume();
+    scenario.train_for(1s);
+    EXPECT_EQ(count_available_servers(scenario), servers.size());
+  };
+  run_scenario({.cluster = {.server_count = 252, .range_count = 252, .max_thread_count = 2}, .checks_latency = true},
+               script, 1);
+}
+
 }  // namespace
 }  // namespace chainps::simulation

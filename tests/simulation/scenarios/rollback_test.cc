@@ -68,7 +68,10 @@ TEST(Rollback, AMapIsDurableBeforeItsFirstReply) {
     for (SimulatedServer* server : scenario.cluster.list_live_servers())
       server->data_disk.min_latency = server->data_disk.max_latency = 20ms;
     scenario.get_member(kTail).crash();
-    scenario.wait_for_frame([](const Buffer& frame) { return get_frame_type(frame) == FrameType::kReply; }, 1s);
+    const auto is_acknowledgement = [](const Buffer& frame) {
+      return get_frame_type(frame) == FrameType::kReply && get_header<ReplyHeader>(frame).code == ReplyCode::kOk;
+    };
+    scenario.wait_for_frame(is_acknowledgement, 1s);
 
     cut_power(scenario.cluster, scenario.scheduler.get_random());
     scenario.cluster.get_store().restore_snapshot(snapshot);

@@ -1,0 +1,66 @@
+# A control plane for 1,000 servers
+
+**Problem.** An independent, model-run scale test of 0.3.0 found that 256 servers never became healthy on 7 cores, and that after a third of 144 had paused for 1 s, only 77 served 40 s later. Its profile showed
+the survey's handshakes. `benchmarks/control_plane.py` repeats those cases on real processes, and `planning_benchmark` times the decisions alone.
+
+## Survey
+
+Every waiting server made two handshakes a second with every other. It now surveys the servers of its chains and a sample, once, and then pings them.
+
+| Option | Verdict |
+|---|---|
+| Only the two ends of one silent link survey all servers | Linear, but 2,000 handshakes on one server time out, and each timeout looks like a cut. Rejected on paper. |
+| Each end counts the cuts in its sample | With 8 samples, a server of a third that is cut off misjudges its side in 26% of cases. Rejected on paper. |
+| The next 8 servers by id | A ring lattice breaks into pieces on the smaller side. Rejected on paper. |
+| **A hashed sample, and sides as the components of the connected pairs** | Chosen. Up to 9 servers it surveys what it did before, so the tests of partitions are unchanged. |
+
+A cut that a survey has found stays in the survey, so a server with one bad link stays out. A large cluster admits with a sample of 3.
+
+**Wrong guess: that this would be enough.** 144 servers under load on 6 cores still did not all serve after 10 s, as before. The profile had moved to maps: 107 in 12 s, each decoded up to seven times per
+server, once per manager and link. I also first restarted a handshake after 1 s, which under overload discards the work that would end the overload.
+
+## Deltas of maps
+
+| Option | Verdict |
+|---|---|
+| A history of steps in each process | A manager that learns of two maps at once, from etcd, lacks the step between them, and would send whole maps to all servers. |
+| A binary diff | The same gap, and the receiver still decodes everything. |
+| **The map stores the age of each element** | Chosen. Any process makes any delta from its current map, and the delta applies to each version from its base on. It costs 3 bytes per server. |
+
+A server applies a delta into the allocations of its previous map. A delta that does not apply, after a refused map or a rollback, resets the link or asks for the whole map; no random seed of 3,500 needed that.
+A server's work per map is still linear in the servers, so a large cluster collects the changes that can wait into one map per 50 ms and 100 servers. `find_server` keeps a checked hint per thread, because a
+map is a plain value that every decision edits, and an index inside it could be stale.
+
+## Decisions
+
+CPU time in ms of the longest decision at 1,000 servers in three zones (one run each, on an overloaded machine). The first column is from [placement-planner.md](placement-planner.md).
+
+| Event | Before | Hints in `find_server` | Shorter searches |
+|---|---|---|---|
+| A crash | 14 | 2 | 2 |
+| A zone crashes | 96 | 30 | 13 |
+| A paused zone returns | | 111 | 15 |
+| A tenth more | 90 | 28 | 10 |
+| Doubling | 225 | 98 | 28 |
+| All stop | | 98 | 30 |
+| All restart | | 100 | 90 |
+
+So the planner stays on the event loop: a second thread would need a rule for plans whose map is outdated. It now looks at 128 partners at most, which gave the same number of ranges. The choice of spares still
+scans the spares for each vacancy, which is quadratic after a full stop.
+
+## Heartbeats
+
+With all of the above, 1,000 idle servers took 57% of a manager's core, and 1.4% of a core each. A third of the latter was a loop of the main thread that slept for 10 ms at a time.
+
+- Thread 0 has the connections, and sends the latest report of every thread in one write. Each thread keeps a channel of its own on them, because threads may differ in their map, fence and even cluster.
+  A report carries its age, so a stuck thread is silent 50 ms later than before, and a hung process as soon as before.
+- From 250 servers on, the interval grows by 50 ms per 250 servers, unless a report has news. It tells the manager the interval, so no timeout changes. **The cost:** a hung server is evicted up to 200 ms later at 1,000.
+  Trusting the neighbour's report alone would avoid that, but one cut link would then evict a live server after 100 ms.
+
+## No fault from the response to a fault
+
+On a host whose CPUs waited as long as they ran, a start of 512 servers took 25 s, with 181 false evictions: the adaptive timeout was still 100 ms when the first map made all servers connect, and each eviction added a map and copies.
+
+- After 16 servers have changed state in a row, a new silence gets the whole failure timeout, until 3 s pass without one. A limit on evictions per second would instead delay the loss of a zone.
+- From 32 servers on, the jitter of the worst sixteenth applies to all.
+- A paused zone was evicted in seven maps, whose joiners were mostly the servers that the next one evicted. A server that is overdue anywhere is now the last substitute.
