@@ -206,8 +206,9 @@ void DiskAdmission::admit_waiting_fragments() {
     if (position == waiting_fragments_.end()) break;
     admitted_bytes += position->second.size();
     progress_time_ = server_.transport.get_time();
-    admitted_pushes_[position->first.first] = {get_header<RequestHeader>(position->second).ballot,
-                                               log_.get_last_index() + 1};
+    // A push that states no start time has no turn to keep.
+    if (const auto& header = get_header<RequestHeader>(position->second); header.get_push_start_time())
+      admitted_pushes_[position->first.first] = {header.ballot, log_.get_last_index() + 1};
     next_stage_.submit_request(take_fragment(position));
   }
   if (waiting_fragments_.empty()) return;
