@@ -124,6 +124,9 @@ class DataDirectory {
   /// its stop marker. A complete replica of a later process has every acknowledged entry of an earlier one.
   void remove_replaced_snapshots(const RangeConfig& range, const DataFile& replacement);
 
+  /// Each LogWriter of the thread holds a copy, so the use count shows their number.
+  [[nodiscard]] const std::shared_ptr<void>& get_writer_token() const { return writer_token_; }
+
   void record_free_bytes(uint64_t free_bytes);
   /// Call it periodically. Keeps the budget current while the thread syncs no file.
   void update_budget();
@@ -170,6 +173,7 @@ class DataDirectory {
   std::map<std::pair<Arc, ServerId>, LogPosition> replica_positions_;
   std::vector<DataFile> own_files_;
   std::set<Arc> replaced_arcs_;  // Their stop markers rely on a snapshot among `own_files_`.
+  std::shared_ptr<void> writer_token_ = std::make_shared<bool>();
   uint64_t last_number_ = 0;
   DiskBudget budget_;
   MapVersion budget_map_version_{};

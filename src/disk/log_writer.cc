@@ -1,5 +1,8 @@
 #include "disk/log_writer.h"
 
+#include <algorithm>
+#include <bit>
+
 #include "base/test_hooks.h"
 #include "wire/codec.h"
 
@@ -9,12 +12,18 @@ namespace {
 constexpr Duration kWriteRetryDelay = 1s;
 /// How long the last SyncMarker of an idle file waits for its own sync.
 constexpr Duration kMarkerSyncDelay = 100ms;
+/// The interval between rounds grows with the number of files, which bounds the syncs per second of a thread.
+constexpr Duration kRoundIntervalPerFile = 500us;
+constexpr Duration kMaxRoundInterval = 16ms;
+/// Writing this much costs more than its sync.
+constexpr uint64_t kMinBulkWriteBytes = 256 * kKiB;
 
 }  // namespace
 
 LogWriter::LogWriter(Transport& transport, DataDirectory& directory, DataFile file,
                      std::function<void(LogWriter&)> on_sync)
-    : directory_(directory),
+    : transport_(transport),
+      directory_(directory),
       file_(std::move(file)),
       records_(directory.get_file_system().create_file(*file_)),
       on_sync_(std::move(on_sync)),
@@ -29,7 +38,17 @@ void LogWriter::request_sync(LogIndex index) {
   if (is_bug_seeded("no_sync") && synced_index_) synced_index_ = index;
   requested_index_ = index;
   requested_bytes_ = get_byte_count();
-  if (!is_syncing_) timer_.fire_within(0s);
+  ++request_count_;
+  if (!is_syncing_) schedule_sync();
+}
+
+void LogWriter::schedule_sync() {
+  if (!uses_rounds_ || requested_bytes_ - synced_bytes_ >= kMinBulkWriteBytes) return timer_.fire_within(0s);
+  record_probe("sync_awaits_round");
+  // A power of two, so that the rounds stay aligned when files are added.
+  const auto file_count = static_cast<int64_t>(std::bit_floor<uint64_t>(writer_token_.use_count()));
+  const Duration interval = std::min(file_count * kRoundIntervalPerFile, kMaxRoundInterval);
+  timer_.fire_within(interval - transport_.get_time().time_since_epoch() % interval);
 }
 
 void LogWriter::handle_timer() {
@@ -38,6 +57,7 @@ void LogWriter::handle_timer() {
     return;
   }
   is_syncing_ = true;
+  uses_rounds_ = std::exchange(request_count_, 0) > 1;
   records_.get_file().sync_bytes(std::bind_front(&LogWriter::handle_sync, this, requested_index_, get_byte_count()));
 }
 
@@ -56,7 +76,8 @@ void LogWriter::handle_sync(LogIndex index, uint64_t byte_count, const Status& s
   synced_bytes_ = byte_count;
   if (!was_requested) return;
   append_frame(encode_message(SyncMarker{SyncMarker::compute_signature(*file_), byte_count}));
-  timer_.fire_within(requested_bytes_ > synced_bytes_ ? 0s : kMarkerSyncDelay);
+  timer_.fire_within(kMarkerSyncDelay);
+  if (requested_bytes_ > synced_bytes_) schedule_sync();
   notify_observer();
 }
 

@@ -21,6 +21,10 @@ struct SyncMarker {
 
 /// Appends frames to a new data file with group commit: at most one sync is in flight, and the next one covers all
 /// that was appended meanwhile.
+///
+/// A sync costs as much CPU time as several requests, and a fast disk would take one for nearly every request. So while
+/// a file's syncs cover several requests each, it syncs only in the **rounds** that all files of the thread share.
+/// A lone client, who waits for each sync, and a bulk write wait for no round. See journal/sync-rounds.md.
 class LogWriter {
  public:
   /// `on_sync` is called after each sync, and may destroy the writer. After a failure it is called one last time, with
@@ -38,11 +42,14 @@ class LogWriter {
   [[nodiscard]] const DataFile& get_file() const { return file_; }
 
  private:
+  void schedule_sync();
   void handle_timer();
   void handle_sync(LogIndex index, uint64_t byte_count, const Status& status);
   void notify_observer();
 
+  Transport& transport_;
   DataDirectory& directory_;
+  std::shared_ptr<void> writer_token_ = directory_.get_writer_token();
   DataFile file_;
   RecordWriter records_;
   std::function<void(LogWriter&)> on_sync_;
@@ -51,6 +58,8 @@ class LogWriter {
   uint64_t requested_bytes_ = 0;
   std::optional<LogIndex> synced_index_;
   uint64_t synced_bytes_ = 0;
+  size_t request_count_ = 0;  // Since the start of the last sync.
+  bool uses_rounds_ = false;
   bool is_syncing_ = false;
   bool has_failed_ = false;
 };

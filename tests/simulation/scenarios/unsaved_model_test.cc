@@ -2,6 +2,7 @@
 #include "cluster/operator_actions.h"
 #include "cluster/power.h"
 #include "cluster/server_stops.h"
+#include "scenarios/checkpoint_steps.h"
 #include "scenarios/scenario.h"
 
 namespace chainps::simulation {
@@ -57,9 +58,8 @@ TEST(UnsavedModel, OnlyACheckpointThatBeganAfterTheRestartEndsTheSyncedEpochs) {
     wait_for_unsaved_repair(scenario);
     EXPECT_TRUE(cluster.get_manager(0).node.get_status().needs_checkpoint);
 
-    const Checkpointer& checkpointer = scenario.start_checkpoint({.is_shared = true});
-    scenario.wait_until("the checkpoint", [&] { return checkpointer.has_succeeded(); });
-    const CheckpointSource& source = checkpointer.coordinator.get_manifest().source;
+    ASSERT_EQ(wait_for_checkpoint(scenario, scenario.start_checkpoint({.is_shared = true})), StatusCode::kOk);
+    const CheckpointSource& source = scenario.list_confirmed_checkpoints().back()->coordinator.get_manifest().source;
     cluster.record_checkpoint(source.cluster_id, source.map_version);
     scenario.train_for(1s);
     EXPECT_TRUE(std::ranges::none_of(cluster.get_map().ranges, &RangeConfig::is_synced));
