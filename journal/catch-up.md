@@ -1,0 +1,42 @@
+# Catching up after a fault
+
+## Problem
+
+After two members crash at 80% of the capacity, steps stay late for about 5 s. The goal was 2 s, and it was **missed**. The bench showed only the longest call and the
+repair, so it now reports `catch_up_s`. Its quiet percentiles also counted the calls in flight at a fault, which no longer count.
+
+## Where the backlog comes from
+
+capacity.toml with one thread per server and two spares, at 10,600 pairs/s per server, which is 76% of the saturated rate, on an idle 32-core Zen 3 virtual machine.
+A head and its successor are killed. Pulls and CPU time were sampled every 0.3 s:
+
+| Period | Pairs/s per original server | The two sole members | The two joiners |
+|---|---|---|---|
+| Before | 10,600 | 66 and 78% busy | Idle |
+| Until the copies end, 2 s | 6,800 to 8,100 | 100% | 56 to 93% |
+| Afterwards | 11,200 to 12,500 | 88 to 100% | 71 to 99% |
+
+A sole member gets a message from every call, and sends each entry and each row to two joiners. It serves 70% of the load until its copies end. The resulting backlog of
+about a second drains at 6 to 18% above the offered rate. Ending within 2 s needs a backlog of under 0.3 s.
+
+## Attempts
+
+Single runs, interleaved ([patch](patches/copy-yield-variants.patch)). None had a violation.
+
+| Variant | Catch-up, s | Repair, s |
+|---|---|---|
+| Unchanged | 6.4, 5.3, 4.6 | 2.8, 3.0, 2.0 |
+| 1. A range with two members gives up its copy's minimum share while its thread is saturated | 4.5, 6.1 | 2.1, 3.7 |
+| 2. And its copy pauses while any range has a sole member | 6.6, 6.2 | 6.0, 6.0 |
+| 3. A sole member always uses its largest window, and that is eight times as large | 4.2 | 3.5 |
+| 2 and 3 | 3.8, 4.1 | 5.8, 5.6 |
+
+None was kept. Yielding was expected to help, **wrongly**: the copies that may yield run on other servers than the bottleneck, and when postponed they take the
+capacity that the backlog needs. The last variant saves about a second, but doubles the time without three members, and cuts throughput to a third for 0.9 s. Its window of
+24 MiB would also hold up entries on a limited link.
+
+## What remains
+
+- Chain the second joiner behind the first, which halves a sole member's forwarding and copying ([copy-rate.md](copy-rate.md#two-crashes-near-capacity)).
+- The cost of a request cannot fall further under a backlog: links already write 40 KiB at a time, and larger batches [gain nothing](step-path.md#attempts).
+- A slow server is evicted only after 1 to 2 s of evidence, so that case cannot meet 2 s without a faster verdict. It was not measured again, nor were two copies over limited links.
