@@ -1,6 +1,7 @@
 #include "membership/progress_monitor.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/log.h"
@@ -43,12 +44,10 @@ void ProgressMonitor::update_domain_backoffs() {
   for (auto& [domain, backoff] : domain_backoffs_) backoff.elapsed_time += tick_interval_;
   std::erase_if(domain_backoffs_,
                 [](const auto& entry) { return entry.second.elapsed_time > kDomainBackoffRetention; });
-  auto known = serving_domains_.begin();
-  const auto is_known = [&](const ServerRecord& record) {
-    return record.state != ServerState::kServing ||
-           (known != serving_domains_.end() && (known++)->first == record.info.id);
-  };
-  if (std::ranges::all_of(map_.servers, is_known) && known == serving_domains_.end()) return;
+  const auto is_serving = [](const ServerRecord& record) { return record.state == ServerState::kServing; };
+  const auto get_id = [](const ServerRecord& record) { return record.info.id; };
+  if (std::ranges::equal(map_.servers | std::views::filter(is_serving), std::views::keys(serving_domains_), {}, get_id))
+    return;
   const auto previous_domains = std::exchange(serving_domains_, {});
   for (const ServerRecord& record : map_.servers) {
     if (record.state == ServerState::kServing)

@@ -109,6 +109,13 @@ TEST_F(ManagerNodeTest, BootstrapsAndPreparesTheSpare) {
   EXPECT_EQ(take_messages<PrefaultHint>().at(transport.find_connection("s4")).total_bytes, 3 * kGiB);
 }
 
+TEST_F(ManagerNodeTest, AServerThatCannotApplyADeltaGetsTheWholeMap) {
+  const ConnectionId connection = transport.find_connection(servers[0].name);
+  transport.deliver_frame(connection, encode_message(MapRequest{}));
+  transport.deliver_frame(connection, encode_message(ServerHeartbeat{.server = servers[0]}));
+  EXPECT_EQ(take_messages<MapUpdate>().at(connection).map, map);
+}
+
 TEST_F(ManagerNodeTest, NewManagerRestoresAWipedStoreFromTheServers) {
   const ClusterMap original = map;
   call_manager<OpenSessionResponse>(OpenSessionRequest{});
