@@ -1,5 +1,7 @@
 # Row store
 
+The layout below has been replaced by [partitions](row-partitions.md). The kernels, the page pool and the batched lookups remain.
+
 ## Problem
 
 A typical call touches 8 to 32 random rows in gigabytes, so it costs cache and TLB misses, not arithmetic. A repair

@@ -12,7 +12,9 @@ constexpr size_t kSliceBytes = kMiB;
 
 uint64_t hash_metadata(const RangeState& state) {
   RangeSnapshot snapshot = state.take_snapshot();
-  snapshot.anonymous_pushes.clear();  // A member that splits later also keeps more of those of the other part.
+  // A member that splits later also keeps more of those of the other part.
+  snapshot.anonymous_pushes.clear();
+  snapshot.has_applied_deletion = false;
   uint64_t digest = hash_encoded_value(snapshot, 0);
   for (const Buffer& staged : state.sessions.list_fragments()) {
     const Buffer fragment = state.sessions.get_fragment_filter().select_rows(staged);

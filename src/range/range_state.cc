@@ -37,6 +37,7 @@ RangeState::RangeState(MemorySource& memory, const RangeSnapshot& snapshot) : ta
   for (const TableId table : snapshot.dropped_tables) tables.drop_table(table);
   for (const AnonymousPush& push : snapshot.anonymous_pushes) tables.restore_anonymous_push(push);
   tables.restore_time_state(snapshot.time_state);
+  if (snapshot.has_applied_deletion) tables.record_deletion();
   sessions.restore_records(snapshot.sessions, snapshot.owner_floor, snapshot.deleted_session_bounds);
 }
 
@@ -104,7 +105,8 @@ RangeSnapshot RangeState::take_snapshot() const {
                          .owner_floor = sessions.get_owner_floor(),
                          .deleted_session_bounds = sessions.get_deleted_bounds(),
                          .anonymous_pushes = tables.list_anonymous_pushes(),
-                         .time_state = tables.get_time_state()};
+                         .time_state = tables.get_time_state(),
+                         .has_applied_deletion = tables.has_applied_deletion()};
   for (const auto& [id, table] : tables.get_tables()) snapshot.tables.push_back(tables.get_record(id));
   snapshot.dropped_tables.assign(tables.get_dropped_tables().begin(), tables.get_dropped_tables().end());
   return snapshot;

@@ -19,6 +19,7 @@ struct RangeSnapshot {
   DeletedSessionBounds deleted_session_bounds;
   std::vector<AnonymousPush> anonymous_pushes;
   RangeTimeState time_state;
+  bool has_applied_deletion = false;
 };
 
 /// Decodes a kStreamBegin message of any format version. Returns nullopt if it is malformed.

@@ -123,7 +123,8 @@ TableSet::TableSet(TableSet& whole, const Arc& arc)
       dropped_tables_(whole.dropped_tables_),
       anonymous_pushes_(whole.anonymous_pushes_),
       time_(whole.time_),
-      is_creation_suspended_(whole.is_creation_suspended_) {
+      is_creation_suspended_(whole.is_creation_suspended_),
+      has_applied_deletion_(whole.has_applied_deletion_) {
   for (const auto& [id, table] : whole.tables_) create_table(whole.get_record(id));
   take_rows(whole, arc);
 }
@@ -318,9 +319,9 @@ Outcome TableSet::import_rows(const Buffer& request) {
                                                     header.record_bytes, table->get_spec().name, record_bytes)};
   }
   const auto import_record = [&](uint64_t id, std::span<const std::byte> record) {
-    if (!table->has_position_of(id)) return;
-    const RowTime age = has_ages ? std::min(read_write_time(record.data()), time_) : 0;
-    table->import_record(kind, id, time_ - age, record.data() + (has_ages ? kRecordHeaderBytes : sizeof(id)));
+    if (has_applied_deletion_ || !table->has_position_of(id)) return;
+    const RowTime age = has_ages ? std::min(read_write_time(record.data()), kInitialRowTime) : 0;
+    table->import_record(kind, id, kInitialRowTime - age, record.data() + (has_ages ? kRecordHeaderBytes : sizeof(id)));
   };
   created_bytes_ += change_table(*table, [&, bytes = records] { for_each_record(record_bytes, bytes, import_record); });
   return {};
@@ -366,6 +367,7 @@ void TableSet::apply_fragment(const Buffer& fragment) {
   const std::span<const RequestHeader> pushes = list_push_headers(fragment);
   for_each_section_slice(*this, fragment, /*is_read=*/false, [&](const SectionSlice& slice) {
     const SectionHeader& section = slice.section.header;
+    if (section.kind == SectionKind::kDelete) record_deletion();
     for (const RequestHeader& push : pushes) {
       if (section.has_gradients()) {
         anonymous_pushes_.record_push({section.table, push.worker, push.step});

@@ -62,7 +62,10 @@ class TableSet {
   void import_records(TableId table, RecordKind kind, std::span<const std::byte> records);
   /// The same for rows without a write time, which get the current one.
   void import_plain_records(TableId table, std::span<const std::byte> records);
-  /// Applies a kImportRows request. It only creates rows, so a delayed repeat cannot overwrite later pushes.
+  /// Applies a kImportRows request.
+  ///
+  /// Invariant: a delayed repeat changes nothing. It only creates rows, so it overwrites no push. Its ages count from
+  /// the range's start, so an expired row stays expired. After a deletion, which follows the restore, it is ignored.
   Outcome import_rows(const Buffer& request);
   /// Makes apply_fragment() skip the fragments for which `filter` is false. The replay of a checkpoint needs it.
   void set_fragment_filter(std::function<bool(const RequestHeader&)> filter) { fragment_filter_ = std::move(filter); }
@@ -76,6 +79,9 @@ class TableSet {
 
   [[nodiscard]] std::vector<AnonymousPush> list_anonymous_pushes() const { return anonymous_pushes_.list_pushes(); }
   void restore_anonymous_push(const AnonymousPush& push) { anonymous_pushes_.record_push(push); }
+
+  [[nodiscard]] bool has_applied_deletion() const { return has_applied_deletion_; }
+  void record_deletion() { has_applied_deletion_ = true; }
 
   [[nodiscard]] MemorySource& get_memory() const { return memory_; }
   [[nodiscard]] RowTable* find_table(TableId table) const;
@@ -121,6 +127,7 @@ class TableSet {
   TableId swept_table_{};  // Sweeps take turns, from this table on.
   RowTime time_ = kInitialRowTime;
   bool is_creation_suspended_ = false;
+  bool has_applied_deletion_ = false;  // Each part of a split keeps that of the whole.
   std::optional<RowCursor> copy_cursor_;
   std::function<bool(const RequestHeader&)> fragment_filter_;
   uint64_t row_count_ = 0;

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <span>
 
 namespace chainps {
 
@@ -40,6 +41,10 @@ class MemorySource {
   /// to creating rows.
   virtual std::byte* allocate(size_t byte_count) = 0;
   virtual void deallocate(std::byte* memory, size_t byte_count) = 0;
+  /// A dropped replica can have millions of blocks, which must not delay a heartbeat.
+  virtual void deallocate_blocks(std::span<const std::span<std::byte>> blocks) {
+    for (const std::span<std::byte> block : blocks) deallocate(block.data(), block.size());
+  }
 
   /// Returns uninitialized memory for a log. Logs have their own limit, so it does not count in get_allocated_bytes().
   virtual std::shared_ptr<std::byte[]> allocate_log_segment(size_t byte_count) {

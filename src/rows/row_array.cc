@@ -4,13 +4,14 @@
 #include <cstring>
 
 #include "base/check.h"
-#include "base/units.h"
 #include "rows/row_index.h"
 
 namespace chainps {
 
 RowArray::~RowArray() {
-  while (!chunks_.empty()) free_last_chunk();
+  std::vector<std::span<std::byte>> blocks(chunks_.size());
+  std::ranges::transform(chunks_, blocks.begin(), &Chunk::get_block);
+  if (!blocks.empty()) memory_.deallocate_blocks(blocks);
 }
 
 size_t RowArray::compute_chunk_capacity(size_t record_bytes, size_t row_count) {
@@ -28,9 +29,9 @@ void RowArray::append_chunk(size_t row_count) {
 }
 
 void RowArray::free_last_chunk() {
-  const size_t byte_count = round_up(static_cast<size_t>(chunks_.back().end - chunks_.back().begin), kCacheLineBytes);
-  memory_.deallocate(chunks_.back().begin, byte_count);
-  allocated_bytes_ -= byte_count;
+  const std::span<std::byte> block = chunks_.back().get_block();
+  memory_.deallocate(block.data(), block.size());
+  allocated_bytes_ -= block.size();
   chunks_.pop_back();
   end_ = chunk_end_ = chunks_.empty() ? nullptr : chunks_.back().end;
 }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/units.h"
 #include "rows/memory_source.h"
 #include "rows/prefetch.h"
 
@@ -13,7 +14,7 @@ namespace chainps {
 /// A new chunk holds 1/32 of the array, up to kMaxChunkBytes, which bounds the unused capacity.
 class RowArray {
  public:
-  static constexpr size_t kMaxChunkBytes = size_t{32} << 10;
+  static constexpr size_t kMaxChunkBytes = 16 * kKiB;
 
   RowArray(size_t record_bytes, MemorySource& memory) : record_bytes_(record_bytes), memory_(memory) {}
   ~RowArray();
@@ -76,6 +77,8 @@ class RowArray {
   struct Chunk {
     std::byte* begin;
     std::byte* end;
+
+    [[nodiscard]] std::span<std::byte> get_block() const { return {begin, round_up(end - begin, kCacheLineBytes)}; }
   };
 
   [[nodiscard]] std::byte* get_used_end(size_t index) const {

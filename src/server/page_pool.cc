@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <system_error>
 #include <vector>
@@ -75,12 +76,17 @@ PagePool::~PagePool() {
 std::byte* PagePool::allocate(size_t byte_count) { return allocate_extent(byte_count, allocated_bytes_); }
 
 void PagePool::deallocate(std::byte* memory, size_t byte_count) {
-  deallocate_extent(memory, byte_count, allocated_bytes_);
+  deallocate_blocks(std::array{std::span(memory, byte_count)});
+}
+
+void PagePool::deallocate_blocks(std::span<const std::span<std::byte>> blocks) {
+  deallocate_extents(blocks, allocated_bytes_);
 }
 
 std::shared_ptr<std::byte[]> PagePool::allocate_log_segment(size_t byte_count) {
-  return {allocate_extent(byte_count, log_bytes_),
-          [this, byte_count](std::byte* memory) { deallocate_extent(memory, byte_count, log_bytes_); }};
+  return {allocate_extent(byte_count, log_bytes_), [this, byte_count](std::byte* memory) {
+            deallocate_extents(std::array{std::span(memory, byte_count)}, log_bytes_);
+          }};
 }
 
 std::byte* PagePool::allocate_extent(size_t byte_count, std::atomic<size_t>& counter) {
@@ -97,11 +103,14 @@ std::byte* PagePool::allocate_extent(size_t byte_count, std::atomic<size_t>& cou
   return base_ + extent->offset;
 }
 
-void PagePool::deallocate_extent(std::byte* memory, size_t byte_count, std::atomic<size_t>& counter) {
-  const size_t size = get_extent_size(byte_count);
+void PagePool::deallocate_extents(std::span<const std::span<std::byte>> blocks, std::atomic<size_t>& counter) {
   const Lock lock(mutex_);
-  freed_.push_back({static_cast<size_t>(memory - base_), size});
-  counter -= size;
+  size_t byte_count = 0;
+  for (const std::span<std::byte> block : blocks) {
+    freed_.push_back({static_cast<size_t>(block.data() - base_), get_extent_size(block.size())});
+    byte_count += freed_.back().size;
+  }
+  counter -= byte_count;
   work_available_.notify_one();
 }
 

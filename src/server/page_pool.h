@@ -29,6 +29,7 @@ class PagePool final : public MemorySource {
 
   std::byte* allocate(size_t byte_count) override;
   void deallocate(std::byte* memory, size_t byte_count) override;
+  void deallocate_blocks(std::span<const std::span<std::byte>> blocks) override;
   std::shared_ptr<std::byte[]> allocate_log_segment(size_t byte_count) override;
   [[nodiscard]] size_t get_allocated_bytes() const override { return allocated_bytes_; }
   [[nodiscard]] size_t get_limit_bytes() const override { return limit_bytes_; }
@@ -41,7 +42,7 @@ class PagePool final : public MemorySource {
   using Lock = std::unique_lock<std::mutex>;
 
   std::byte* allocate_extent(size_t byte_count, std::atomic<size_t>& counter);
-  void deallocate_extent(std::byte* memory, size_t byte_count, std::atomic<size_t>& counter);
+  void deallocate_extents(std::span<const std::span<std::byte>> blocks, std::atomic<size_t>& counter);
   void run_maintenance();
   void prefault_pages();
 

@@ -79,6 +79,29 @@ TEST_F(ImportTest, ALateRepeatOverwritesNoPush) {
   EXPECT_EQ(compute_row_digest(*copy_), compute_row_digest(member_));
 }
 
+TEST_F(ImportTest, ALateRepeatRevivesNoDeletedRow) {
+  import_rows({1, 2});
+  Buffer deletion = build_row_request({}, {1}, 0);
+  reinterpret_cast<SectionHeader*>(get_body<RequestHeader>(deletion).data())->kind = SectionKind::kDelete;
+  member_.get_state().tables.apply_fragment(deletion);
+  copy_message(build_begin_message({}, member_));
+  try_copy_row();
+  import_rows({1, 2});
+  EXPECT_EQ(read_row(member_, 1), 0);
+  EXPECT_EQ(read_row(*copy_, 1), 0);
+}
+
+TEST_F(ImportTest, ALateRepeatRevivesNoExpiredRow) {
+  TableSet& tables = member_.get_state().tables;
+  TableRecord record = tables.get_record(kTable);
+  record.add_version({record.spec.optimizer, {.ttl_s = 1}});
+  tables.create_table(record);
+  import_rows({1});
+  for (int count = 0; count < 2; ++count) tables.apply_time_entry({.advances_time = true});
+  import_rows({1});
+  EXPECT_EQ(read_row(member_, 1), 0);
+}
+
 TEST_F(ImportTest, AnEmptyTableCountsAgainstTheMemoryLimit) {
   EXPECT_GE(memory_.get_allocated_bytes(), sizeof(RowTable));
   member_.get_state().tables.drop_table(kTable);

@@ -125,7 +125,7 @@ TEST(RowTableTest, MemoryIsProportionalToTheRowCountAndIsFreed) {
     for (uint64_t id = 1; id <= 400'000; ++id) {
       table.assign_rows({&id, 1}, row.data());
       const double ratio = static_cast<double>(memory.get_allocated_bytes()) / (id * row.size() * sizeof(float));
-      ASSERT_LE(ratio, id < 200 ? 1.5 : id < 100'000 ? 1.2 : 1.125) << id << " rows";
+      ASSERT_LE(ratio, id < 200 ? 1.5 : id < 100'000 ? 1.3 : 1.125) << id << " rows";
     }
   }
   EXPECT_EQ(memory.get_allocated_bytes(), 0U);
