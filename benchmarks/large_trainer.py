@@ -52,9 +52,9 @@ def run_python_trainer(arguments: argparse.Namespace) -> None:
 
     def draw_ids() -> np.ndarray:
         if power == 1:
-            return random.choice(arguments.table_rows, id_count, replace=False)
+            return np.asarray(random.choice(arguments.table_rows, id_count, replace=False))
         ranks = (1 + random.random(id_count) * (arguments.table_rows**power - 1)) ** (1 / power)
-        return np.asarray(ranks.astype(np.int64) * 2654435761 % arguments.table_rows)
+        return np.asarray(np.array(ranks, np.int64) * 2654435761 % int(arguments.table_rows))
 
     batches = [{table: draw_ids() for table in tables} for _ in range(ID_BATCH_COUNT)]
     row_counts = [sum(len(np.unique(ids)) for ids in batch.values()) for batch in batches]
@@ -145,7 +145,8 @@ def measure_trainers(cluster: chainps.LocalCluster, arguments: argparse.Namespac
 def main() -> None:
     arguments = parse_arguments()
     if arguments.trainer_of:
-        return run_python_trainer(arguments)
+        run_python_trainer(arguments)
+        return
     with chainps.LocalCluster(
         servers=arguments.servers, spares=int(arguments.crash), threads=arguments.server_threads, encryption="always"
     ) as cluster:

@@ -59,7 +59,7 @@ class TaskGroup {
 
   /// `task` must not throw. It runs on the calling thread if the group has a backlog, which bounds what tasks hold.
   template <class Function>
-  void run_task(Function task) {
+  void run_task(const Function& task) {
     if (pool_ == nullptr || !try_submit_task(task)) task();
   }
 
