@@ -54,17 +54,17 @@ def accept_rollback(client: "Client") -> None:
 
 def _open_successor_session(client: "Client") -> tuple[_native.Client, list[int]]:
     """Waits for as long as the restore lasts, which depends on the size of the model."""
+    timeout_s = convert_timeout(client._timeout)
+    assert timeout_s is not None
     while True:
-        replaced_cluster_ids, is_restoring = _native.read_cluster_history(
-            os.fsencode(client.cluster_file), client._timeout
-        )
+        replaced_cluster_ids, is_restoring = _native.read_cluster_history(os.fsencode(client.cluster_file), timeout_s)
         try:
             session = client._connect_session(client.cluster_file)
         except TimeoutError:
             if not is_restoring:
                 raise
         else:
-            later_ids, _ = _native.read_cluster_history(os.fsencode(client.cluster_file), client._timeout)
+            later_ids, _ = _native.read_cluster_history(os.fsencode(client.cluster_file), timeout_s)
             return session, replaced_cluster_ids + later_ids
 
 

@@ -101,6 +101,8 @@ def make_error(code: _native.StatusCode, message: bytes, pending_push: _native.F
     from chainps.future import Future  # Deferred, because that module depends on this one.
 
     text = message.decode(errors="replace")
+    if code.name == "WRONG_CLUSTER":
+        text += "; after a rollback or restore, call client.accept_rollback() or connect again"
     if pending_push is None:
         return _ERROR_CLASSES.get(code.name, Error)(text)
     error = PushTimeoutError(text)

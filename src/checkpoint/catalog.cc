@@ -2,6 +2,7 @@
 
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include "base/containers.h"
 #include "base/error.h"
@@ -161,9 +162,16 @@ Status CheckpointCatalog::record_pin(const std::string& directory, bool is_pinne
 void CheckpointCatalog::record_restored(const std::string& directory, CheckpointId id, int64_t unix_time_s) {
   latest_directory = directory;
   latest_unix_time_s = unix_time_s;
-  if (directory.empty()) return;
   const CatalogEntry* entry = find_latest();
-  if (entry != nullptr && entry->is_saved() && (entry->id == id || entry->id == CheckpointId{})) return;
+  const bool is_listed = entry != nullptr && entry->is_saved() && (entry->id == id || entry->id == CheckpointId{});
+  const bool has_known_ancestors = is_listed && !entry->is_undone;
+  for (CatalogEntry& other : checkpoints) {
+    if (!other.is_saved()) continue;
+    const bool is_ancestor = has_known_ancestors && !other.is_undone &&
+                             std::pair(other.unix_time_s, &std::as_const(other)) < std::pair(unix_time_s, entry);
+    other.is_undone = !is_ancestor && !(is_listed && &other == entry);
+  }
+  if (directory.empty() || is_listed) return;
   replace_entry(*this, {.directory = directory,
                         .state = kSaved,
                         .origin = CheckpointOrigin::kRestored,

@@ -38,6 +38,7 @@ struct CatalogEntry {
   /// The names of the servers that have files of it on their own disks, sorted. Empty with shared storage.
   std::vector<std::string> holders;
   bool is_pinned = false;  // It does not expire.
+  bool is_undone = false;  // A restore has discarded its training, so a rollback by age must not bring that back.
 
   static constexpr std::array kEarlierFieldCounts = {2, 2, 2};
 
@@ -85,7 +86,7 @@ struct CheckpointCatalog {
                                     bool is_shared, std::span<const RetentionRule> retention = {});
   /// Returns kNotFound unless a saved checkpoint has `directory`.
   [[nodiscard]] Status record_pin(const std::string& directory, bool is_pinned);
-  /// `directory` is empty after the restore of an empty model.
+  /// `directory` is empty after the restore of an empty model. Marks the checkpoints that are no ancestors as undone.
   void record_restored(const std::string& directory, CheckpointId id, int64_t unix_time_s);
 
   bool operator==(const CheckpointCatalog&) const = default;

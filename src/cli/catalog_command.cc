@@ -62,6 +62,7 @@ std::string format_catalog_json(const CheckpointCatalog& catalog, const FileStat
                         {"origin", kCheckpointOriginNames.at(to_underlying(entry.origin))},
                         {"latest", entry.directory == catalog.latest_directory},
                         {"pinned", entry.is_pinned},
+                        {"undone", entry.is_undone},
                         {"id", describe_id(entry.id)},
                         {"parent", describe_id(entry.parent)},
                         {"unix_time_s", describe_number(entry.unix_time_s)},

@@ -90,16 +90,24 @@ void add_restore_command(CLI::App& app) {
 /// `target` is a directory, or the minimum age of a checkpoint in the catalog.
 std::string find_rollback_location(const ClusterFile& cluster, const std::string& target, Duration timeout) {
   const int64_t age_s = parse_duration_s(target);
+  if (age_s == 0 && target.find_first_of("0123456789") == 0 &&
+      target.find_first_not_of("0123456789.smhd") == std::string::npos) {
+    throw_error(StatusCode::kInvalidArgument,
+                "--to must be a positive integer with one of the units s, m, h and d, or a path such as ./{}, got {:?}",
+                target, target);
+  }
   if (age_s == 0) return target;
   const int64_t unix_time_s = get_unix_time_s() - age_s;
   std::vector<CatalogEntry> entries =
       call_manager<CatalogResponse>(cluster, CatalogRequest{}, timeout).catalog.list_saved();
-  std::erase_if(entries,
-                [&](const CatalogEntry& entry) { return entry.unix_time_s == 0 || entry.unix_time_s > unix_time_s; });
+  std::erase_if(entries, [&](const CatalogEntry& entry) {
+    return entry.is_undone || entry.unix_time_s == 0 || entry.unix_time_s > unix_time_s;
+  });
   if (entries.empty()) {
-    throw_error(StatusCode::kNotFound,
-                "no checkpoint is from {} or earlier; see 'chainps checkpoints list' and checkpoint_retention",
-                format_unix_time(unix_time_s));
+    throw_error(
+        StatusCode::kNotFound,
+        "no checkpoint of this model is from {} or earlier; see 'chainps checkpoints list' and checkpoint_retention",
+        format_unix_time(unix_time_s));
   }
   return std::ranges::max(entries | std::views::reverse, {}, &CatalogEntry::unix_time_s).directory;
 }

@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include <cmath>
 #include <fstream>
 
 #include "base/error.h"
@@ -93,6 +94,9 @@ void run_queue_status(Client& client, const QueueArguments& arguments) {
 }
 
 void run_queue_create(Client& client, const QueueArguments& arguments) {
+  if (std::isnan(arguments.lease_timeout_s)) {
+    throw_error(StatusCode::kInvalidArgument, "--lease-timeout must be a number of seconds, got nan");
+  }
   const std::chrono::duration<double> timeout(arguments.lease_timeout_s);
   ShardQueue::create(client, arguments.name,
                      {std::chrono::round<std::chrono::milliseconds>(timeout), arguments.max_attempt_count});

@@ -23,14 +23,14 @@ def read_shard(name, start_index):
 
 
 def test_a_client_gets_errors_until_it_accepts_the_rollback(cluster, name, tmp_path):
-    with cluster.connect(name) as client:
+    with cluster.connect(name, timeout=120) as client:
         table = client.create_table(name, 1, chainps.SGD(1))
         table.push([0], [[-1]])
         client.accept_rollback()
         client.save_checkpoint(tmp_path)
         table.push([0], [[-1]])
         later_table = client.create_table(name + "-later", 1)
-        with pytest.raises(chainps.Error, match="no checkpoint is from"):
+        with pytest.raises(chainps.Error, match="no checkpoint of this model is from"):
             roll_back(cluster, "1h")
         run_command("checkpoints pin", str(tmp_path), cluster=cluster.cluster_file)
         assert json.loads(run_command("checkpoints list", cluster=cluster.cluster_file, json=True))[-1]["pinned"]

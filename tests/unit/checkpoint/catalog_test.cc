@@ -57,6 +57,23 @@ TEST(CheckpointCatalog, KeepsAPinnedCheckpointUntilItIsUnpinned) {
   EXPECT_THAT(list_saved_directories(catalog), ElementsAre("/4", "/5"));
 }
 
+TEST(CheckpointCatalog, ARestoreUndoesAllButTheAncestorsOfItsCheckpoint) {
+  CheckpointCatalog catalog;
+  const auto list_undone_directories = [&](const std::string& directory, uint64_t id) {
+    for (int manager = 0; manager < 2; ++manager)
+      catalog.record_restored(directory, CheckpointId{id}, static_cast<int64_t>(id));
+    std::string directories;
+    for (const CatalogEntry& entry : catalog.list_saved()) directories += entry.is_undone ? entry.directory : "";
+    return directories;
+  };
+  for (const uint64_t id : {1, 2, 3}) save_in_catalog(catalog, fmt::format("/{}", id), kManual, id);
+  EXPECT_EQ(list_undone_directories("/2", 2), "/3");
+  save_in_catalog(catalog, "/4", kManual, 4);
+  EXPECT_EQ(list_undone_directories("/4", 4), "/3");
+  EXPECT_EQ(list_undone_directories("/3", 3), "/1/2/4");
+  EXPECT_EQ(list_undone_directories("/foreign", 9), "/1/2/3/4");
+}
+
 TEST(CheckpointCatalog, NeverRemovesAnExpiredDirectoryThatIsUsedAgain) {
   CheckpointCatalog catalog;
   for (const uint64_t id : {1, 2, 3, 4}) save_in_catalog(catalog, fmt::format("/auto-{}", id), kPeriodic, id);
