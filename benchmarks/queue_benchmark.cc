@@ -29,6 +29,7 @@ void print_durations(std::string_view title, std::vector<double> durations_s) {
   const auto get_ms = [&](size_t percent) { return 1000 * durations_s[(durations_s.size() - 1) * percent / 100]; };
   fmt::print("{}: {} times, p50 {:.2f} ms, p99 {:.2f} ms, max {:.2f} ms\n", title, durations_s.size(), get_ms(50),
              get_ms(99), get_ms(100));
+  std::fflush(stdout);
 }
 
 void run_benchmark(const std::string& cluster_file, size_t shard_count, size_t worker_count, double shard_duration_s,
@@ -52,6 +53,7 @@ void run_benchmark(const std::string& cluster_file, size_t shard_count, size_t w
   std::mutex mutex;
   std::vector<double> first_durations_s;
   std::vector<double> change_durations_s;
+  std::vector<double> push_durations_s;
   std::latch start(static_cast<ptrdiff_t>(worker_count));
   const auto run_worker = [&](size_t index) {
     ShardQueue own_queue = ShardQueue::open(clients[index], name);
@@ -65,6 +67,9 @@ void run_benchmark(const std::string& cluster_file, size_t shard_count, size_t w
       ShardLease lease = own_queue.acquire_shard().value();
       lease.push({{table, ids, gradients}});
       if (const std::lock_guard lock(mutex); true) durations_s->push_back(to_seconds(Clock::now() - change_time));
+      const auto push_time = Clock::now();
+      lease.push({{table, ids, gradients}});
+      if (const std::lock_guard lock(mutex); true) push_durations_s.push_back(to_seconds(Clock::now() - push_time));
       const double delay_s = std::uniform_real_distribution(0.0, 2 * shard_duration_s)(random);
       std::this_thread::sleep_for(std::chrono::duration<double>(delay_s));
       change_time = Clock::now();
@@ -77,6 +82,7 @@ void run_benchmark(const std::string& cluster_file, size_t shard_count, size_t w
   workers.clear();
   print_durations("First shard, with all workers starting at once", first_durations_s);
   print_durations("Changing shards", change_durations_s);
+  print_durations("A push of one row, for comparison", push_durations_s);
 
   clients.back().sync();
   const auto progress_time = Clock::now();

@@ -57,15 +57,24 @@ bool ShardFinder::has_waiting_shard() {
 std::vector<ShardRecord> ShardFinder::find_new_shards(const QueueHeader& header) {
   const uint64_t shard_count = header.extent.shard_count;
   next_index_ = std::min(std::max(next_index_, header.claim_index), shard_count);
-  for (uint64_t size = std::max(2 * choice_count_, kMinClaimWindowSize); next_index_ < shard_count; size *= 4) {
+  for (uint64_t size = kMinClaimWindowSize; next_index_ < shard_count; size *= 4) {
     size = std::min({size, kMaxClaimWindowSize, shard_count - next_index_});
     std::vector<uint64_t> indexes(size);
     std::iota(indexes.begin(), indexes.end(), next_index_);
+    // A wider choice is only sampled, or thousands of workers would each read thousands of shards.
+    const uint64_t choice_count = std::min(choice_count_, shard_count - next_index_);
+    for (uint64_t count = 0; choice_count > size && count < kMinClaimWindowSize; ++count) {
+      indexes.push_back(next_index_ + size + random_() % (choice_count - size));
+    }
     std::vector<ShardRecord> shards = store_->read_shards(indexes);
     std::erase_if(shards, [](const ShardRecord& shard) {
       return shard.lease.state != LeaseState::kFree || shard.lease.holder != 0;
     });
-    next_index_ = shards.empty() ? next_index_ + size : shards.front().index;
+    const uint64_t end_index = next_index_ + size;
+    next_index_ = shards.empty() ? end_index : std::min(shards.front().index, end_index);
+    if (shards.empty()) continue;
+    if (shards.back().index >= end_index && random_() % choice_count >= size) return {shards.back()};
+    std::erase_if(shards, [&](const ShardRecord& shard) { return shard.index >= end_index; });
     if (!shards.empty()) return shards;
   }
   return {};

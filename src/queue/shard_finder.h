@@ -28,7 +28,7 @@ class ShardFinder {
   bool has_waiting_shard();
 
  private:
-  /// Returns the free shards of the first window that has any.
+  /// Returns the new shards of the first window that has any, or a random one among the next choice_count_.
   std::vector<ShardRecord> find_new_shards(const QueueHeader& header);
   /// Returns the unfinished shards below next_index_.
   std::vector<ShardRecord> sweep_shards();

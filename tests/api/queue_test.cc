@@ -90,6 +90,7 @@ TEST_F(QueueTest, AWorkerCanTakeOverItsOwnShard) {
 TEST_F(QueueTest, AppliesEachBatchOnceDespiteConcurrentTakeovers) {
   constexpr size_t kShardCount = 40;
   std::vector<std::jthread> workers;
+  workers.reserve(4);
   for (size_t index = 0; index < 4; ++index) {
     workers.emplace_back([&, index] {
       const std::string worker_id = index < 2 ? name_ + std::to_string(index) : "";
