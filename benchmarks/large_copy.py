@@ -5,7 +5,6 @@ growth   Adds an eighth more servers to a cluster that is nearly at its memory l
 """
 
 import argparse
-import itertools
 import re
 import time
 import urllib.request
@@ -49,9 +48,10 @@ def run_repair(arguments: argparse.Namespace) -> None:
         cluster.kill_node("server-0")
         start_time = pause_time = time.monotonic()
         ids, gradients = np.arange(0, row_count, row_count // 256), np.full((512, DIM), -1, np.float32)
-        pause_count = 0
-        for step in itertools.count(1):
+        pause_count = push_count = 0
+        while True:
             table.push(ids, gradients[: len(ids)])
+            push_count += 1
             if (status := cluster.get_status())["healthy"] and time.monotonic() > start_time + 1:
                 break
             if time.monotonic() > start_time + arguments.timeout_s:
@@ -68,7 +68,7 @@ def run_repair(arguments: argparse.Namespace) -> None:
             f"{duration_s:.1f} s, {pause_count} pauses, epochs {[entry['epoch'] for entry in status['ranges']]}: "
             f"copied {copied_bytes / (row_count * (4 * DIM + 12)):.3f} times the replica of {arguments.mib} MiB"
         )
-        if not (table.pull(ids) == step + 1).all():
+        if not (table.pull(ids) == push_count + 1).all():
             raise SystemExit("a row has a wrong value")
         cluster.verify_replicas()
 
