@@ -24,7 +24,7 @@ def read_steps(directory, rank, event):
 
 def run_worker(directory, rank):
     with (
-        chainps.connect(os.environ["CHAINPS_CLUSTER"], worker_id=f"worker-{rank}") as client,
+        chainps.connect(worker_id=f"worker-{rank}") as client,
         (directory / f"{rank}.log").open("a", 1) as log,
     ):
         table = client.create_table(f"counter-{rank}", 8, chainps.SGD(lr=1), chainps.Zeros())
