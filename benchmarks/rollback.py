@@ -1,4 +1,4 @@
-"""Poisons a stream, and times `chainps rollback --skip-data` while its worker keeps running. See journal/rollback.md."""
+"""Poisons a stream, and times `chainps rollback --skip-data` while its worker runs. See journal/rollback.md."""
 
 import argparse
 import subprocess

@@ -11,6 +11,9 @@ from chainps.errors import NotFoundError, RolledBackError, TimeoutError, WrongCl
 if TYPE_CHECKING:
     from chainps.client import Client
 
+# Each is called with a client that has accepted a rollback, and may raise. chainps.torch adds one.
+rollback_checks: list[Callable[["Client"], None]] = []
+
 _PUSH_METHODS = frozenset(["push", "push_async", "assign", "assign_optimizer_state", "assign_without_step"])
 
 
@@ -50,6 +53,8 @@ def accept_rollback(client: "Client") -> None:
         except NotFoundError:
             client._queues.discard(queue)
     client._follow_session(old_session, session)
+    for check_client in rollback_checks:
+        check_client(client)
 
 
 def _open_successor_session(client: "Client") -> tuple[_native.Client, list[int]]:

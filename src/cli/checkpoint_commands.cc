@@ -112,6 +112,20 @@ std::string find_rollback_location(const ClusterFile& cluster, const std::string
   return std::ranges::max(entries | std::views::reverse, {}, &CatalogEntry::unix_time_s).directory;
 }
 
+/// A job repeats the batches since its save on its local layers, which would then train on the skipped ones.
+std::vector<TableId> select_skipping_queue_tables(const std::vector<TableRecord>& tables) {
+  std::vector<TableId> ids = select_queue_tables(tables);
+  for (const TableRecord& table : tables) {
+    const std::string& name = table.spec.name;
+    if (ids.empty() || !name.starts_with("chainps.job/") || name.starts_with("chainps.job/.")) continue;
+    throw_error(StatusCode::kConflict,
+                "--skip-data cannot keep the queues of a job, and {:?} exists; omit it, and run 'chainps queue skip' "
+                "before the job restarts. Nothing has been changed",
+                name);
+  }
+  return ids;
+}
+
 void add_rollback_command(CLI::App& app) {
   const auto target = std::make_shared<std::string>();
   const auto skips_data = std::make_shared<bool>();
@@ -122,7 +136,7 @@ void add_rollback_command(CLI::App& app) {
         .range_count = static_cast<uint32_t>(fetch_status(cluster, arguments.timeout).map.ranges.size()),
         .timeout = arguments.timeout,
         .report_progress = print_progress};
-    if (*skips_data) options.select_kept_tables = select_queue_tables;
+    if (*skips_data) options.select_kept_tables = select_skipping_queue_tables;
     print_checkpoint("Rolled back to", restore_checkpoint(cluster, options), options.location);
   };
   CLI::App& command = add_cluster_command(app, "rollback", "Undo the training since a checkpoint, without a restart",

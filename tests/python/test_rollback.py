@@ -82,3 +82,36 @@ def test_an_iterator_continues_by_itself(cluster, client, name, tmp_path, skips_
     assert sum(expected_counts) <= layer.weight.item() <= sum(expected_counts) + 1  # The void batch may be local.
     assert queue.get_progress().is_finished
     assert not list(cluster.data_dir.glob("checkpoints/rollback-*"))
+
+
+def test_modules_use_nothing_from_before_the_rollback(cluster, name, tmp_path):
+    torch = pytest.importorskip("torch", minversion="2.3")
+    from job_support import build_counter, increment_counter
+
+    import chainps.torch
+
+    with cluster.connect(name) as client:
+        dense, ids = build_counter(client, name, is_dense=True)[0], torch.tensor([0])
+        increment_counter(dense)
+        tower = chainps.torch.AveragedDense(torch.nn.Linear(1, 1), client=client, name=name + "-tower")
+        client.save_checkpoint(tmp_path)
+        tower(torch.ones(1))
+        increment_counter(dense)
+        dense.prefetch()
+        client.flush()
+        roll_back(cluster, tmp_path)
+        with pytest.raises(chainps.ConflictError, match="precedes the initialization"):
+            client.accept_rollback()
+        with pytest.raises(chainps.Error, match="another cluster"):
+            tower(torch.ones(1))
+        assert dense(ids).item() == 1
+        assert build_counter(client, name + "-new", is_dense=True)[0](ids).item() == 0
+
+
+def test_skip_data_refuses_a_job(cluster, client, name, tmp_path):
+    client.create_queue(name)
+    job_table = client.create_table("chainps.job/" + name, 1024)
+    client.save_checkpoint(tmp_path)
+    with pytest.raises(chainps.Error, match="chainps queue skip"):
+        roll_back(cluster, tmp_path, skip_data=True)
+    client.drop_table(job_table.name)

@@ -17,7 +17,7 @@ from chainps.torch.device import DeviceIds, DevicePull, deduplicate_ids
 from chainps.torch.job_gate import get_gate
 
 InputIds: TypeAlias = NDArray[np.uint64] | DeviceIds | None  # The result of `_convert_input`. None for a `Dense`.
-PrefetchKey: TypeAlias = tuple[int, bytes | DeviceIds | None]
+PrefetchKey: TypeAlias = tuple[tuple[int, int], bytes | DeviceIds | None]
 PulledRows: TypeAlias = dict[Table, Any]  # Arrays, or for `DeviceIds` tensors on their device.
 
 _MAX_PREFETCH_DEPTH = 8  # In addition to the client's max_pending_steps.
@@ -79,8 +79,8 @@ class ServerModule(torch.nn.Module):
 
     def _make_key(self, ids: InputIds) -> PrefetchKey:
         """A prefetch serves a forward pass with equal ids, unless the program has written to the parameters since."""
-        write_count = self._get_write_count() + get_gate(self.client).rollback_count
-        return write_count, ids.tobytes() if isinstance(ids, np.ndarray) else ids
+        write_counts = self._get_write_count(), get_gate(self.client).rollback_count  # A rollback lowers the first.
+        return write_counts, ids.tobytes() if isinstance(ids, np.ndarray) else ids
 
     def _is_prefetched(self, ids: InputIds) -> bool:
         return bool(self._prefetches) and self._make_key(ids) in (entry.key for entry in self._prefetches)

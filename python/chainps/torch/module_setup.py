@@ -3,12 +3,15 @@
 import contextlib
 import logging
 import traceback
+import weakref
 import zlib
 from collections.abc import Callable, Mapping
 
 import torch
 from torch import distributed
 
+from chainps import _native
+from chainps._rollback import rollback_checks
 from chainps.client import Client
 from chainps.errors import ConflictError, NotFoundError, UnsupportedOperationError
 from chainps.table import Rows, Table
@@ -24,7 +27,7 @@ from chainps.torch.proposals import (
 )
 from chainps.torch.ranks import find_wrapper_group, has_other_ranks, publish_rank_worker
 from chainps.torch.state_copies import StateCopies
-from chainps.torch.table_record import CLAIM_ROW, encode_integer, open_system_table, write_records
+from chainps.torch.table_record import CLAIM_ROW, encode_integer, forget_system_table, open_system_table, write_records
 
 # In-place operators whose result does not depend on the old values.
 _REPLACING_OPERATORS = frozenset(
@@ -33,6 +36,8 @@ _REPLACING_OPERATORS = frozenset(
 UNTRACKED_WRITE = "write through NumPy, a collective or compiled code"  # Only a comparison of values finds it.
 
 _logger = logging.getLogger("chainps")
+# The row counts of the tables whose proposals have ended, and their handles at that time.
+_initialized_tables: weakref.WeakKeyDictionary[Table, tuple[int, _native.Table]] = weakref.WeakKeyDictionary()
 
 
 class ModuleSetup:
@@ -204,6 +209,7 @@ class ModuleSetup:
 
         if self.proposal:
             run_exclusively(self.client, self._name, is_due, write_rows)
+            _initialized_tables.update({table: (self.row_counts[table], table._native) for table in self.proposal})
             self._has_values = True
 
     def _select_due_tables(self, statuses: dict[Table, TableStatus]) -> dict[Table, TableStatus]:
@@ -231,6 +237,24 @@ class ModuleSetup:
                 f"{table.name!r} is initialized, and its setup had no {writes[new_keys[0]]}; write inside "
                 "overwrite_server_rows() to apply it, inside keep_server_rows() to skip it, or drop the table"
             )
+
+
+def _check_initial_values(client: Client) -> None:
+    """Invariant: after a rollback, no module uses a table that has lost the values with which it was initialized."""
+    forget_system_table(client)
+    row_counts = {table: entry[0] for table, entry in _initialized_tables.items() if table in client._tables}
+    statuses = read_statuses(client, row_counts) if row_counts else {}
+    if tables := [table for table, status in statuses.items() if not status.is_initialized]:
+        for table in tables:  # A handle of the old cluster is refused at each use.
+            table._native = _initialized_tables.pop(table)[1]
+            client._tables.discard(table)
+        raise ConflictError(
+            f"the restored checkpoint precedes the initialization of {tables[0].name!r}; restart the program, or "
+            "construct the module again"
+        )
+
+
+rollback_checks.append(_check_initial_values)
 
 
 def _is_in_initializer() -> bool:

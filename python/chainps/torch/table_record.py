@@ -130,11 +130,15 @@ def open_system_table(client: Client) -> _native.Table:
     return _system_tables[client]
 
 
+def forget_system_table(client: Client) -> None:
+    _system_tables.pop(client, None)
+
+
 def _use_system_table(client: Client, call: Callable[[_native.Table], _Result]) -> _Result:
     try:
         return call(open_system_table(client))
     except NotFoundError:  # The program may have dropped all tables, including this one.
-        _system_tables.pop(client, None)
+        forget_system_table(client)
         return call(open_system_table(client))
 
 
