@@ -64,3 +64,24 @@ On a host whose CPUs waited as long as they ran, a start of 512 servers took 25 
 - After 16 servers have changed state in a row, a new silence gets the whole failure timeout, until 3 s pass without one. A limit on evictions per second would instead delay the loss of a zone.
 - From 32 servers on, the jitter of the worst sixteenth applies to all.
 - A paused zone was evicted in seven maps, whose joiners were mostly the servers that the next one evicted. A server that is overdue anywhere is now the last substitute.
+
+## Results
+
+Single runs on a shared 32-core host, with TLS, default timeouts, one thread per server, and 24 workers that each step every 200 ms. In all runs but those on 7 cores, the virtual CPUs waited for the host
+half as long as they ran, or longer. "Before" has the survey, the deltas and the linear detector; "after" adds the two sections above, and other changes of the same hour, among them a new row store.
+
+| Case | Aim | Before | After |
+|---|---|---|---|
+| 1,000 servers are healthy | 10 s | 29.5 s, 22 false evictions | 22.9 s, 14 |
+| A manager's CPU from 3 s later, with repairs still possible | 15% | 57% | 42% |
+| A third of 256 pause: all serve; other evictions | 5 s; 0 | 1.0 s; 4 | 1.0 s; 0 |
+| The same with 144 on 7 cores | 5 s; 0 | 3.2 s; 0 | Failed: calls of 9.7 s; 3 |
+| A zone of 256 is killed: longest call | 1 s | 0.73 s | 1.16 s |
+| A crash while 512 grow by a quarter: longest call; other evictions | 0.5 s | 1.7 s; 181 | 10.9 s; 6 |
+| 500 idle servers double | | Settled in 24 s | Not within 25 s |
+
+On that host `planning_benchmark` took two to three times as long as above: 69 ms for a doubling, 77 ms for a stop and 154 ms for a restart of all. The other events stayed under 50 ms.
+
+**Most aims are missed.** In the large cases hundreds of servers replace their connections to the managers, whose pings are unanswered for 2 s, which adds handshakes and whole maps to a manager that is already behind.
+My guesses at the causes: servers without a map still send 20 heartbeats a second, and a manager evaluates all servers every 10 ms while any registers. On 7 cores, servers were admitted one at a time,
+probably because a survey's ping counts as a cut after 250 ms.
