@@ -10,7 +10,8 @@ void add_up_commands(CLI::App& app);
 void add_local_commands(CLI::App& app);
 void add_init_command(CLI::App& app);
 void add_node_commands(CLI::App& app);
-void add_run_command(CLI::App& app);
+/// Moves the worker's command out of `arguments`, because CLI11 would split a word such as [1,2].
+void add_run_command(CLI::App& app, std::vector<std::string>& arguments);
 void add_status_command(CLI::App& app);
 void add_stop_command(CLI::App& app);
 void add_resize_commands(CLI::App& app);

@@ -55,11 +55,12 @@ int run_command_line(int argc, char** argv) {
   CLI::App app("A sharded, chain-replicated parameter server.", "chainps");
   app.set_version_flag("--version", get_version_text());
   app.require_subcommand(0, 1);
+  std::vector<std::string> arguments(argv + 1, argv + argc);
   add_up_commands(app);
   add_local_commands(app);
   add_init_command(app);
   add_node_commands(app);
-  add_run_command(app);
+  add_run_command(app, arguments);
   add_status_command(app);
   add_stop_command(app);
   add_resize_commands(app);
@@ -75,7 +76,6 @@ int run_command_line(int argc, char** argv) {
   std::vector<std::string> variables;
   try {
     apply_log_level_variable();
-    std::vector<std::string> arguments(argv + 1, argv + argc);
     variables = add_environment_options(app, arguments);
     app.parse(std::vector(arguments.rbegin(), arguments.rend()));
     // Checked here because CLI11's own check would not name a misspelt subcommand.

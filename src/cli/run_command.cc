@@ -17,6 +17,7 @@ std::string read_variable(const char* name, const char* default_value = "") {
 }
 
 void check_options(const RunOptions& options) {
+  if (options.command.empty()) throw CLI::RequiredError("the worker's COMMAND, after --,");
   if (options.rank >= options.task_count)
     throw_error(StatusCode::kInvalidArgument, "--rank {} is not below --tasks {}", options.rank, options.task_count);
   if (options.attempt.empty() || options.attempt.starts_with('.') || options.attempt.find('/') != std::string::npos) {
@@ -55,7 +56,7 @@ void run_job_task(RunOptions options) {
 
 }  // namespace
 
-void add_run_command(CLI::App& app) {
+void add_run_command(CLI::App& app, std::vector<std::string>& arguments) {
   const auto options = std::make_shared<RunOptions>(RunOptions{.cluster = {.server_count = 0, .range_count = 0}});
   const auto grace_period_s = std::make_shared<uint32_t>(options->grace_period / 1s);
   ClusterFile& cluster = options->cluster;
@@ -63,7 +64,12 @@ void add_run_command(CLI::App& app) {
   command.add_option("--run-dir", options->run_directory, "Holds the model between attempts; all hosts must share it")
       ->type_name("DIR")
       ->required();
-  command.add_option("COMMAND", options->command, "The worker, after --")->required();
+  command.usage("chainps run [OPTIONS] -- COMMAND...");
+  if (const auto separator = std::ranges::find(arguments, "--");
+      separator != arguments.end() && arguments[0] == "run") {
+    options->command.assign(separator + 1, arguments.end());
+    arguments.erase(separator, arguments.end());
+  }
   command.add_flag("--allow-rollback", options->allows_rollback,
                    "If a crash has lost the model, continue from the latest checkpoint, without any later pushes");
   add_count_option(command, "--grace-period", *grace_period_s, 1, UINT32_MAX, "Seconds between SIGTERM and SIGKILL");

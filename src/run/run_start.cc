@@ -44,6 +44,10 @@ uint64_t count_file_bytes(const fs::path& directory) {
   return byte_count;
 }
 
+fs::path get_record_path(const ClusterFile& cluster, uint32_t server_index) {
+  return cluster.servers_directory / fmt::format("server-{}", server_index) / kRunRecordName;
+}
+
 /// Every directory of an earlier attempt gets a server, because any may have the only copy of a range.
 uint32_t count_server_directories(const fs::path& directory) {
   std::set<fs::path> paths;
@@ -128,7 +132,13 @@ RunPlan RunStart::configure_cluster() {
                 directory.native(), kDurabilityNames.at(to_underlying(cluster.durability)), cluster.replica_count);
   }
   const uint32_t directory_count = count_server_directories(cluster.servers_directory);
-  if (directory_count == 0) std::ignore = choose_checkpoint("their directories are missing");
+  uint64_t start_count = 0;
+  for (uint32_t index = 0; index < directory_count; ++index)
+    start_count = std::max(start_count, read_record_file<RunRecord>(get_record_path(cluster, index)).start_count);
+  if (start_count < record_.start_count) {
+    directory_status_ = {StatusCode::kDataLoss, "their directories are missing, or older than the last start"};
+    std::ignore = choose_checkpoint(directory_status_.message);
+  }
   wait_for_tasks();
 
   RunPlan plan;
@@ -235,6 +245,8 @@ Status RunStart::wait_until_serving(StatusResponse& status) const {
 std::string RunStart::choose_checkpoint(const std::string& reason) const {
   if (record_.cluster_id == ClusterId{}) return {};
   std::string location = read_record_file<CheckpointCatalog>(options_.run_directory / kCatalogName).latest_directory;
+  const fs::path moved_path = options_.run_directory / "checkpoints" / fs::path(location).filename();
+  if (!location.empty() && !fs::exists(location) && exists(moved_path)) location = moved_path;
   if (!location.empty() && options_.allows_rollback) return location;
   throw_error(StatusCode::kDataLoss, "the servers' files in {:?} lack the model: {}\n{}",
               options_.run_directory.native(), reason,
@@ -245,14 +257,20 @@ std::string RunStart::choose_checkpoint(const std::string& reason) const {
 
 void RunStart::wait_for_model() {
   StatusResponse status;
-  if (const Status result = wait_until_serving(status); !result.is_ok()) {
+  Status result = wait_until_serving(status);
+  if (!directory_status_.is_ok()) result = directory_status_;
+  if (!result.is_ok()) {
     const std::string location = choose_checkpoint(result.message);
     if (!location.empty())
       write_warning("rolling back to {:?}, because the servers' files lack the model: {}", location, result.message);
     request_restore(cluster_, {.location = location, .server_count = cluster_.server_count, .assumes_stopped = true});
     throw_if_error(wait_until_serving(status));
   }
-  record_.cluster_id = status.map.cluster_id;
+  record_ = {status.map.cluster_id, record_.start_count + 1};
+  for (uint32_t index = 0; index < cluster_.server_count; ++index) {
+    create_parent_directories(get_record_path(cluster_, index));  // A cluster can serve before all servers run.
+    write_file_atomically(get_record_path(cluster_, index), encode_record(record_));
+  }
   write_record();
 }
 

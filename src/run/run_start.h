@@ -27,9 +27,10 @@ class RunStart {
   void wait_for_model();
 
  private:
-  /// Of the run directory.
+  /// Of the run directory. Each server's directory has a copy, which shows whether it is from the last start.
   struct RunRecord {
-    ClusterId cluster_id{};  // The last on which workers have started, or 0.
+    ClusterId cluster_id{};    // The last on which workers have started, or 0.
+    uint64_t start_count = 0;  // Of the workers.
   };
 
   void wait_for_tasks() const;
@@ -48,6 +49,7 @@ class RunStart {
   std::function<void()> pause_;
   FileDescriptor lock_;
   RunRecord record_;
+  Status directory_status_;  // kDataLoss if no server's directory is from the last start.
   ClusterFile cluster_;
 };
 

@@ -94,6 +94,25 @@ def test_job_rolls_back_only_if_allowed_and_never_starts_empty(job):
     assert 0 < lost_step_count <= last_step - saved_step
 
 
+def test_worker_gets_its_arguments_unchanged_and_no_older_copy_of_the_servers(job):
+    arguments = ["[64,32]", "", "--", "--rank=1"]
+    servers, backup = job.run_directory / "servers", job.directory / "backup"
+    for index in range(2):
+        job.start_attempt([1], command=["printf", "<%s>", *arguments])
+        assert job.wait_for_exit_codes() == [0]
+        assert "<[64,32]><><--><--rank=1>" in job.tasks[0].log_file.read_text()
+        if index == 0:
+            shutil.copytree(servers, backup)
+    shutil.rmtree(servers)
+    backup.rename(servers)
+    job.run_directory = job.run_directory.rename(job.directory / "moved")
+    job.start_attempt([1], command=["true"])
+    assert "older than the last start" in job.read_failure()
+    job.start_attempt([1], "--allow-rollback", command=["true"])
+    assert job.wait_for_exit_codes() == [0]
+    assert f'rolling back to "{job.run_directory}' in job.tasks[0].log_file.read_text()
+
+
 def test_job_refuses_to_start_after_a_crash_without_a_checkpoint(job):
     job.train([1])
     job.crash_tasks()
