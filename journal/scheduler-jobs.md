@@ -28,6 +28,9 @@ A node failure followed by a requeue was expected to work already. Under a real 
 may have data was a witness when directories confirm a map. Now, if every server of every range left a stop marker, no other server is asked. That gives up the detection
 of one case: a wiped etcd together with old copies of all those directories, while a server outside the ranges has a later map.
 
+An independent, model-run check then ran 46 attempts with random signals and crashes without a loss, but found two faults. CLI11 split the worker's
+argument `[64,32]` in two. An older copy of `servers/` served silently; each directory now records the number of the last start, which also covers missing ones.
+
 ## Options from the environment
 
 CLI11's `envname` silently ignores a value that fails validation, so the variables become arguments before parsing. They include the subcommand's name,
