@@ -1,0 +1,68 @@
+# Large calls: threads, one pass, and bfloat16 arrays
+
+## The problem
+
+On 3d58bc7 one trainer with 260,000 rows of 64 floats per step used 0.9 cores, whatever the cluster. One thread planned, built, encrypted, sent, decrypted and
+copied. A profile gave row copies 35%, the kernel 22%, TLS 18%, the fingerprint 8% and deduplication 8%. The goal was 4 times the bytes per second.
+**The result is 2.9 times in C++ and 3.2 times in Python, so the goal is missed** for uniform ids. With Zipf ids it is 3.6 and 5.2 times.
+
+## Roofline
+
+A row is pulled and then pushed: 512 bytes. From measured primitives, a client needs about 200 ns per row, so 8 threads could do 40 million rows/s. Three replicas
+need about 520 ns, but take 2,100 ns. So 16 server threads allow at most 7.6 million rows/s, five times 3d58bc7, and only if they never idle. Once the client has
+threads, the servers are the limit.
+
+## Options for the threads
+
+| Option | Why not, or result |
+|---|---|
+| Several sessions in one client | An emulation gave 2.5 times, but a push is no longer atomic. |
+| A session whose requests several threads share | Locks in the protocol, which the simulator would not run. Not built. |
+| Further connections, on helper threads | Handshakes on the first large call, and routing must know two kinds of connection. Not built. |
+| Move the open connections to helper loops, below `Transport` | Chosen: `ThreadedTransport`. The session is unchanged. They return 100 ms after the last large call, so small steps after a large fill pay no hand-over. |
+
+Sorting, building and the copies of replies use a separate `ThreadPool`, which the simulator leaves null. A unit test checks that both ways build the same bytes.
+
+## Other changes
+
+- **One pass.** The fingerprint is a sum of per-row NH hashes, keyed by the row's position, so it is computed while the row is copied, on any thread.
+- **Duplicates** are found after the sort by range, in a table that fits the cache, and are listed so that they can be prefetched. They were a linked list.
+- **Requests of 256 KiB** instead of just over 1 MiB, which took a block of 2 MiB. A pull's window now covers all ranges; it used to cover them one after another.
+- **`BurstArena`** keeps the blocks beyond the pool's 64 MiB on huge pages.
+- **bfloat16 arrays** are copied as they are. With duplicate ids the part travels as float32 by default, since rounding the sums would change the results of existing programs.
+
+**Not built: sending fragments while the others are built.** An invalid value must be refused before anything is sent, and the step of a retry depends on the
+fingerprint. Both are known only after the pass, so streaming needs a second pass or an abort. The build is 8 ms of a step of 61 ms, which bounds the gain at 15%.
+
+## Measurements
+
+`benchmarks/large_trainer.py --table-rows 100000 --seconds 1.5`, 3d58bc7 and cac55ef alternately, on an otherwise idle virtual machine with 32 AMD EPYC cores.
+TLS, three replicas, four servers of four threads, 26 tables. Million distinct rows per second, of each run. The machine slowed by a sixth over the three rounds.
+The later commit also has a new row store and other changes to the servers.
+
+| One trainer | 3d58bc7 | Now | Ratio of medians |
+|---|---|---|---|
+| dim 64, uniform, C++ | 1.55, 1.48, 1.32 | 4.27, 4.28, 3.87 | 2.9 |
+| The same with `thread_count = 1`: all changes but the threads | | 1.72, 1.69, 1.65 | 1.14 |
+| dim 64, uniform, Python (now with `out=`) | 1.47, 1.35, 1.18 | 4.26, 4.47, 3.85 | 3.2 |
+| dim 64, Zipf 1.05, C++ | 0.93, 0.80, 0.74 | 2.90, 3.03, 2.89 | 3.6 |
+| The same with `thread_count = 1` | | 1.06, 1.06, 0.94 | 1.3 |
+| dim 64, Zipf 1.05, Python | 0.58, 0.58, 0.50 | 3.03, 3.09, 2.76 | 5.2 |
+| dim 1, uniform | 11.5, 10.4, 8.9 | 30.0, 30.3, 29.8 | 2.9 |
+| dim 1, Zipf | 2.41, 2.03, 1.31 | 11.0, 11.4, 10.5 | 5.4 |
+| dim 8, uniform | 5.80, 4.86, 4.36 | 17.7, 18.4, 18.1 | 3.7 |
+| dim 1,024, uniform: the worst case | 0.13, 0.13, 0.11 | 0.35, 0.35, 0.36 | 2.7 |
+| dim 1,024, Zipf | 0.10, 0.09, 0.08 | 0.30, 0.29, 0.30 | 3.3 |
+| 2,048 rows, servers of one thread | 0.90, 0.81, 0.70 | 0.76, 0.69, 0.75 | 0.93, within the drift |
+
+| Servers' ns per row: 8 trainers of 104,000 rows, servers of one thread | 3d58bc7 | Now |
+|---|---|---|
+| float32 | 1,550, 1,734, 1,839 | 1,728, 1,526, 1,944 |
+| bfloat16 | 1,070, 1,272, 1,429 | 1,194, 1,073, 1,090 |
+
+- **Threads cost CPU:** 860 ns per row in the client, against 550 with one thread and 590 before.
+- **A server core gained nothing measurable** in float32, against a goal of twice the rows. I had expected smaller requests and the arena to help, since they remove
+  page faults and cache misses. With bfloat16 it does 1.6 times the rows of 3d58bc7 in float32, against a goal of 3.
+- **The single pass gained less than I guessed** for uniform ids: the build takes 31 to 34 ms on one thread, and took 30 to 39 ms.
+- `BurstArena` alone, with a million rows per step on six cores of a busy machine: servers took 1,313, 1,320, 1,427 ns per row without it and 1,157, 1,098, 1,363
+  with it, and the client 476, 479, 497 against 462, 384, 461. That machine's noise is as large, so this is only an indication.
