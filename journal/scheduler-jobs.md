@@ -16,7 +16,7 @@ after a repaired node failure and on fewer nodes, and once started an empty mode
 | Fewer hosts | Drain the surplus servers | Rejected: it moves a share of the model at each start, and the next attempt may have more hosts |
 | | Start a server on every directory | Chosen. Failure domains are hosts, so replicas stay apart |
 | A missing witness | Remove it automatically | Rejected: a paused server's save may be older than the crashed members, and one range would silently go back |
-| | Treat it as a loss | Chosen: the job fails, or with `--allow-rollback` all ranges go back together |
+| | Treat it as a loss | Chosen: the job fails, or with `--allow-rollback` all ranges go back together. That left no way to use the other saves, so `--accept-data-loss` removes it on request |
 | When a model is lost | Only the managers' verdict | It never comes while they wait for a witness |
 | | Also 20 s without a byte read or loaded, once a server runs on every directory | Chosen. Nothing else can arrive |
 

@@ -72,6 +72,9 @@ void add_run_command(CLI::App& app, std::vector<std::string>& arguments) {
   }
   command.add_flag("--allow-rollback", options->allows_rollback,
                    "If a crash has lost the model, continue from the latest checkpoint, without any later pushes");
+  command.add_flag(
+      "--accept-data-loss", options->accepts_data_loss,
+      "Continue from the saves of the other servers if some have crashed, although those may have had later pushes");
   add_count_option(command, "--grace-period", *grace_period_s, 1, UINT32_MAX, "Seconds between SIGTERM and SIGKILL");
   add_count_option(command, "--servers", cluster.server_count, 1, kMaxRangeCount,
                    "The minimum number of servers (default: one per host)")

@@ -19,7 +19,7 @@ struct ProcessId {
 };
 
 struct ProcessSpec {
-  std::vector<std::string> arguments;  // The first is the executable's path. No shell interprets them.
+  std::vector<std::string> arguments;  // The first is the executable, as for execvp(3). No shell interprets them.
   std::filesystem::path log_file;      // Standard output and standard error are appended to it. Empty: inherited.
   std::vector<int> cpus;               // The CPU affinity. Empty: that of the calling thread.
   /// Called on another thread, with the status from waitpid(2), if the process exits before the caller does.

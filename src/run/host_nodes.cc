@@ -37,6 +37,7 @@ HostNodes::~HostNodes() {
 
 std::vector<uint16_t> HostNodes::list_control_ports() const {
   std::vector<uint16_t> ports;
+  ports.reserve(ports_.size());
   for (const PortReservation& reservation : ports_) ports.push_back(reservation.get_port());
   return ports;
 }

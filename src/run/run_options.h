@@ -25,6 +25,10 @@ struct RunOptions {
   /// off because that discards acknowledged pushes. Turn it on if the workers take their position from the cluster. See
   /// journal/scheduler-jobs.md.
   bool allows_rollback = false;
+  /// Gives up the servers that have left no files, as `remove --accept-data-loss` does, which keeps the pushes that the
+  /// others have saved. It is off because some ranges may then silently be older than others. Turn it on for one
+  /// attempt, after a node has failed during a stop. See journal/scheduler-jobs.md.
+  bool accepts_data_loss = false;
   ClusterFile cluster;  // Only its sizes, encryption, durability and checkpoint interval.
   // For each server. 0: its share of the host, or of the run directory's file system.
   uint32_t thread_count = 0;

@@ -248,17 +248,39 @@ std::string RunStart::choose_checkpoint(const std::string& reason) const {
   const fs::path moved_path = options_.run_directory / "checkpoints" / fs::path(location).filename();
   if (!location.empty() && !fs::exists(location) && exists(moved_path)) location = moved_path;
   if (!location.empty() && options_.allows_rollback) return location;
-  throw_error(StatusCode::kDataLoss, "the servers' files in {:?} lack the model: {}\n{}",
-              options_.run_directory.native(), reason,
-              location.empty()
-                  ? "The run has no checkpoint. To start again from an empty model, choose another --run-dir."
-                  : fmt::format("To continue from {:?}, without any later pushes, add --allow-rollback.", location));
+  throw_error(
+      StatusCode::kDataLoss, "the servers' files in {:?} lack the model: {}\n{}{}", options_.run_directory.native(),
+      reason,
+      directory_status_.is_ok() && !options_.accepts_data_loss
+          ? "If only some servers have crashed, add --accept-data-loss to continue from the saves of the others.\n"
+          : "",
+      location.empty()
+          ? "The run has no checkpoint. To start again from an empty model, choose another --run-dir."
+          : fmt::format("To continue from {:?}, without any later pushes, add --allow-rollback.", location));
+}
+
+bool RunStart::remove_crashed_servers(const StatusResponse& status) const {
+  ServerActionRequest request{.action = ServerAction::kRemove, .accepts_data_loss = true};
+  const std::vector<ServerInfo> running_servers = status.list_reachable_servers();
+  for (const ServerRecord& record : status.map.servers) {
+    const auto has_data = [&](const ServerInfo& server) { return server.has_data_of(record.info); };
+    if (!status.map.is_removed(record.info.id) && std::ranges::none_of(running_servers, has_data))
+      request.servers.push_back(record.info.id);
+  }
+  if (request.servers.empty()) return false;
+  write_warning("accepting the loss of what only servers [{}] held", status.map.format_names(request.servers));
+  call_manager<ServerActionResponse>(cluster_, request, kRecoveryTimeout);
+  return true;
 }
 
 void RunStart::wait_for_model() {
   StatusResponse status;
   Status result = wait_until_serving(status);
-  if (!directory_status_.is_ok()) result = directory_status_;
+  if (!directory_status_.is_ok()) {
+    result = directory_status_;
+  } else if (!result.is_ok() && options_.accepts_data_loss && remove_crashed_servers(status)) {
+    result = wait_until_serving(status = {});
+  }
   if (!result.is_ok()) {
     const std::string location = choose_checkpoint(result.message);
     if (!location.empty())

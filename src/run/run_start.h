@@ -42,6 +42,8 @@ class RunStart {
   /// Returns the checkpoint that replaces a lost model, or an empty string if no worker has used that. Throws kDataLoss
   /// with `reason` unless the run may continue from it.
   [[nodiscard]] std::string choose_checkpoint(const std::string& reason) const;
+  /// Returns false if no server of the map has crashed.
+  [[nodiscard]] bool remove_crashed_servers(const StatusResponse& status) const;
   void write_record() const;
 
   const RunOptions& options_;

@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "base/log.h"
+#include "checkpoint_tools/save.h"
 #include "etcd/configuration.h"
 #include "launcher/cluster_stop.h"
 #include "os/cluster_variable.h"
@@ -102,9 +103,7 @@ class RunTask {
   [[nodiscard]] Duration get_worker_timeout() const { return options_.grace_period / 4; }
 
   int run_worker() {
-    ProcessSpec spec{{"/usr/bin/env", fmt::format("{}={}", kClusterVariable, options_.get_cluster_file().native())}};
-    spec.arguments.insert(spec.arguments.end(), options_.command.begin(), options_.command.end());
-    const ChildProcess worker(spec);
+    const ChildProcess worker({options_.command});
     for (bool has_signalled = false; !worker.get_exit_code(); std::this_thread::sleep_for(20ms)) {
       const std::optional<Duration> elapsed = measure_time_since_signal();
       if (!elapsed) nodes_.restart_failed_nodes();
@@ -185,6 +184,7 @@ class RunTask {
 }  // namespace
 
 int run_task(const RunOptions& options, const std::function<bool()>& is_signalled) {
+  setenv(kClusterVariable, options.get_cluster_file().c_str(), /*overwrite=*/1);  // Before any thread exists.
   return RunTask(options, is_signalled).run_to_end();
 }
 

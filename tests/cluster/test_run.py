@@ -113,6 +113,17 @@ def test_worker_gets_its_arguments_unchanged_and_no_older_copy_of_the_servers(jo
     assert f'rolling back to "{job.run_directory}' in job.tasks[0].log_file.read_text()
 
 
+def test_job_continues_from_the_saves_after_a_crash_of_one_host_during_the_stop(job):
+    job.train([1, 2])
+    job.wait_until_healthy()
+    kill_processes([job.tasks[0].pid])  # It has two of the three servers, and two managers.
+    job.tasks[1].terminate()
+    wait_until(lambda: list(job.run_directory.glob("servers/server-1/*.stopped")))
+    kill_processes(list_pids(job.directory))
+    job.train([1, 2, 3], "--accept-data-loss")
+    assert [job.list_lost_step_counts(rank) for rank in range(2)] == [[0], [0]]
+
+
 def test_job_refuses_to_start_after_a_crash_without_a_checkpoint(job):
     job.train([1])
     job.crash_tasks()
