@@ -123,8 +123,7 @@ class Client:
         bfloat16: bool,
         thread_count: int,
         max_pending_steps: int,
-        ranks_per_session: int,
-        local_rank: int,
+        ranks: tuple[int, int],  # ranks_per_session and local_rank
         /,
     ) -> Client: ...
     def create_table(self, spec: TableSpec, timeout: float | None, /) -> Table: ...

@@ -33,4 +33,4 @@ class BorrowedSession:
 
 
 def connect_anonymously(cluster_file: Path, timeout: float) -> _native.Client:
-    return _native.Client.connect(os.fsencode(cluster_file), "", timeout, _MAX_PENDING_BYTES, False, 0, 0, 1, 0)
+    return _native.Client.connect(os.fsencode(cluster_file), "", timeout, _MAX_PENDING_BYTES, False, 0, 0, (1, 0))

@@ -97,8 +97,7 @@ def connect(
         check_type("bfloat16", bfloat16, bool, "a bool"),
         0 if threads is None else convert_integer("threads", threads, minimum=1, maximum=_native.MAX_THREAD_COUNT),
         max_pending_steps,
-        ranks_per_session,
-        local_rank,
+        (ranks_per_session, local_rank),
     )
     client = Client(
         lambda path: _native.Client.connect(os.fsencode(path), *arguments), cluster_file, worker_id, timeout

@@ -217,7 +217,8 @@ Array<float> sum_rows_by_index(const py::array_t<float, 0>& terms, const Array<i
 
 Client connect_client(const std::string& cluster_file, const std::string& worker_id, std::chrono::nanoseconds timeout,
                       size_t max_pending_bytes, bool bfloat16, size_t thread_count, uint32_t max_pending_steps,
-                      uint32_t ranks_per_session, uint32_t local_rank) {
+                      std::pair<uint32_t, uint32_t> ranks) {
+  const auto [ranks_per_session, local_rank] = ranks;
   return Client::connect(cluster_file, {.worker_id = worker_id,
                                         .timeout = timeout,
                                         .bfloat16 = bfloat16,
