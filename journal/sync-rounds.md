@@ -37,3 +37,14 @@ of a Zen 5 virtual machine were reserved, and compilers shared its disk. There a
 
 So a pair costs 1.5 to 1.7 times as much at 64% of the standard load, and still three times as much at 26%, where the median push takes about 5 ms longer.
 The build with rounds, which also ran the three servers, had other changes after 3d58bc7, none of them to syncs. At the full standard load, this shared disk saturated with 3d58bc7, at 7,700 pairs/s.
+
+## Few workers in a closed loop
+
+Rounds can slow a few workers that wait for nothing else. The shared disk was too noisy to tell by how much. These are pairs/s per server with
+`durability = "disk"`, three servers and 512 rows of 16 floats per step, in two alternating runs of 2 s:
+
+| Workers | Ranges | 3d58bc7 | With rounds |
+|---|---|---|---|
+| 1 | 64 | 565, 640 | 672, 224 |
+| 4 | 64 | 1,759, 448 | 1,365, 1,024 |
+| 8 | 6 | 681, 397 | 805, 890 |
