@@ -58,7 +58,9 @@ def test_full_server_refuses_pushes_and_keeps_serving(cluster):
     cluster.start("--memory-limit", "32MiB")
     workload = cluster.write_workload(tables=[{"name": "large", "rows": 400_000, "dim": 64, "rows_per_step": 8}])
     assert "memory limit" in cluster.run_command("bench", workload, expect_success=False).stderr
-    assert cluster.get_status()["healthy"]
+    status = cluster.get_status()  # It is not healthy for some seconds after a refusal.
+    assert all(len(entry["members"]) == 3 and not entry["stall_reason"] for entry in status["ranges"])
+    assert not status["recent_failures"]
     cluster.run_command("verify")
 
 

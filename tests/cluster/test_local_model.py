@@ -485,6 +485,12 @@ def test_down_fails_if_it_writes_no_output(cluster, tmp_path):
     assert "wrote nothing" in run_down(cluster, "--output", tmp_path / "other", expect_success=False).stderr
 
 
+def grow_etcd_database(cluster):
+    """At its steady size it reuses its pages, so that etcd survives a full disk."""
+    for _ in range(300):
+        chainps.connect(cluster.file).close()
+
+
 def test_down_on_a_full_disk_succeeds_or_leaves_a_serving_cluster(namespace_cluster, tmp_path):
     cluster = Cluster(tmp_path / "small")
     cluster.data_directory.mkdir()
@@ -492,6 +498,7 @@ def test_down_on_a_full_disk_succeeds_or_leaves_a_serving_cluster(namespace_clus
     try:
         cluster.start()
         push_row(cluster)
+        grow_etcd_database(cluster)
         subprocess.run(["dd", "if=/dev/zero", f"of={cluster.data_directory}/filler", "bs=1M"], capture_output=True)
         command = ["chainps", "down", "--data-dir", cluster.data_directory, "--output", tmp_path / "final"]
         if subprocess.run(command, capture_output=True, timeout=120).returncode != 0:
@@ -512,6 +519,7 @@ def test_down_on_a_full_disk_writes_its_output_and_reports_no_success(namespace_
     try:
         cluster.start()
         push_row(cluster)
+        grow_etcd_database(cluster)
         if resource == "blocks":
             subprocess.run(["dd", "if=/dev/zero", f"of={cluster.data_directory}/filler", "bs=1M"], capture_output=True)
         else:

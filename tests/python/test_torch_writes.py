@@ -64,7 +64,7 @@ def list_values(tensor):
 def test_edit_keeps_a_push_that_follows_its_read(cluster, client, name, edit, expected, monkeypatch):
     model, _ = build_model(client, name)
     take_steps(model)
-    read_rows = TableMatrix.read_rows
+    read_rows = TableMatrix.pull_exact_rows
 
     def read_rows_and_push(matrix, ids):
         rows = read_rows(matrix, ids)
@@ -72,7 +72,7 @@ def test_edit_keeps_a_push_that_follows_its_read(cluster, client, name, edit, ex
             other_client.get_table(name).push([0], [[-10, -10]])
         return rows
 
-    monkeypatch.setattr(TableMatrix, "read_rows", read_rows_and_push)
+    monkeypatch.setattr(TableMatrix, "pull_exact_rows", read_rows_and_push)
     edit(model.weight.data)
     assert (list_values(model([0])), client.last_step) == (expected, 1)
 
