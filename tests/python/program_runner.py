@@ -83,7 +83,11 @@ class CountingSession:
 def run_rank(program, cluster_file, name, attempt, rank, store_file, pipe):
     points = CrashPoints(attempt.crash if attempt.crash and attempt.crash.rank == rank else None, pipe)
     construct_client = chainps.Client.__init__
-    chainps.Client.__init__ = lambda self, native, *rest: construct_client(self, CountingSession(native, points), *rest)
+
+    def construct_counting_client(client, connect_session, *arguments):
+        construct_client(client, lambda path: CountingSession(connect_session(path), points), *arguments)
+
+    chainps.Client.__init__ = construct_counting_client
     try:
         if attempt.rank_count > 1 or program.wrapping:
             distributed.init_process_group("gloo", f"file://{store_file}", world_size=attempt.rank_count, rank=rank)

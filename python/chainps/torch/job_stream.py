@@ -9,7 +9,7 @@ import base64
 import contextlib
 import time
 from collections.abc import Callable, Iterable, Iterator
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 import torch
 
@@ -17,23 +17,61 @@ from chainps import _native
 from chainps import queue as queue_module
 from chainps._arguments import check_type
 from chainps._loop_tracker import track_calling_loop
-from chainps._push_window import STEPS_PER_BATCH, STEPS_PER_PUSH, AppliedOffsets, ProgressRecorder
+from chainps._push_window import STEPS_PER_BATCH, STEPS_PER_PUSH, AppliedOffsets, ProgressRecorder, PushWindow
 from chainps._shard_cursor import ShardCursor, decode_shard_name
 from chainps.client import Client
 from chainps.errors import InvalidArgumentError, SupersededError, UnsupportedOperationError
 from chainps.queue import Queue, ShardHolder
 from chainps.torch.job_gradients import watch_remaining_gradients
+from chainps.torch.job_objects import JobObjects
+from chainps.torch.job_ranks import Ranks
+from chainps.torch.job_record import JobRecord
 from chainps.torch.job_state import decode_state, encode_state
 from chainps.torch.job_store import JOB_PREFIX
 from chainps.torch.parameter import list_live_parameters
-
-if TYPE_CHECKING:
-    from chainps.torch.job import Job
 
 ReadShard = Callable[[str, int], Iterable[Any]]
 
 _ALL_APPLIED = AppliedOffsets(STEPS_PER_BATCH, {})
 _MIN_IDLE_DELAY_S = 0.005
+
+
+class _StreamJob(Protocol):
+    """What a stream uses of its `Job`."""
+
+    name: str
+    batch_index: int
+    shard_name: str | None
+    is_new: bool
+    is_padding: bool
+    is_step_due: bool
+    _client: Client
+    _has_finished_unit: bool
+    _is_before_position: bool
+    _objects: JobObjects
+    _ranks: Ranks
+    _record: JobRecord
+    _save_interval: int
+    _save_loader: Callable[[], None] | None
+    _table: _native.Table
+    _worker_ids: list[str]
+
+    def _begin_epoch(self, epoch: int, batches: "Stream") -> bool: ...
+    def _check_current_epoch(self, epoch: int) -> None: ...
+    def _list_gathered_tables(self) -> list[str]: ...
+    def _save_position(self, boundaries: list[int], unit_size: int) -> object: ...
+    def _share_writes(self) -> None: ...
+    def _watch_gradients(self) -> None: ...
+    def _enter_window(
+        self,
+        recorder: ProgressRecorder,
+        base_step: int,
+        is_in_loop: Callable[[], bool] | None,
+        offsets: AppliedOffsets,
+        first_rank_offsets: AppliedOffsets,
+        *,
+        has_applied_load: bool,
+    ) -> contextlib.AbstractContextManager[PushWindow]: ...
 
 
 def _is_stateful_loader(dataset: object) -> bool:
@@ -43,7 +81,7 @@ def _is_stateful_loader(dataset: object) -> bool:
 
 
 def open_stream(
-    job: "Job",
+    job: _StreamJob,
     source: Any,
     read_shard: ReadShard | None,
     prefetch: Callable[[Any], object] | None,
@@ -87,7 +125,7 @@ class Stream:
 
     batch_count = unit_count = 2**63
 
-    def __init__(self, job: "Job", queue: Queue, read_shard: ReadShard, prefetch: Callable[[Any], object] | None):
+    def __init__(self, job: _StreamJob, queue: Queue, read_shard: ReadShard, prefetch: Callable[[Any], object] | None):
         self._job, self._queue, self._read_shard, self._prefetch = job, queue, read_shard, prefetch
         self._cursor: ShardCursor | None = None
         self._batch: Any = None
@@ -275,7 +313,7 @@ class Stream:
 class LoaderStream(Stream):
     """Each rank iterates over its own loader, whose state is saved with the job."""
 
-    def __init__(self, job: "Job", loader: Any, epoch: int) -> None:
+    def __init__(self, job: _StreamJob, loader: Any, epoch: int) -> None:
         queue = job._client.create_queue(f"{JOB_PREFIX}{job._table.get_id()}", max_attempt_count=2**32 - 1)
         super().__init__(job, queue, lambda *_: loader, None)
         self._loader = loader
