@@ -20,4 +20,5 @@ servers (`coalesce = false` with more ranges than servers) keep a connection per
 16,000 workers now connect to five servers of four threads in 11 to 12 s with TLS; see [retry-budgets.md](retry-budgets.md).
 
 An attempt to time a lone worker with and without the switch compared nothing: with `threads=1`, a large call opens no further connection. The cost of the hops for few
-workers is therefore not known.
+workers is therefore not known. A later comparison with 3d58bc7, of a lone worker and of the standard workload with `coalesce = true`, ran while
+the host withheld CPU time: the lone worker completed 108 to 690 steps before and 101 to 663 after, which shows nothing.

@@ -33,3 +33,9 @@ The gains of 2 and 3 were not measured separately, and the overloaded case was n
 | 80% | 83,300 | 877, 756 |
 
 3d58bc7 cannot run this with default threads: it [lacks descriptors](one-connection-per-server.md).
+
+## 256 servers and 10,000 sessions
+
+One attempt on 7eac73c ended while the sessions connected, before any step, on a machine whose host withheld CPU time. After 90 s, 1.06 of the 2.57 million connections were open, in 28 GB of memory.
+The bench connects 2,000 sessions at a time, so at that rate each takes about 43 s, close to the client's timeout of 60 s. That is the likely cause, but the error line was not kept.
+The bench's workers now allow ten minutes. The run was not repeated.

@@ -53,6 +53,7 @@ std::vector<std::optional<Client>> connect_clients(const WorkerProcessOptions& o
     client_options.ranks_per_session = workload.ranks_per_session;
     client_options.local_rank = index % workload.ranks_per_session;
     client_options.io_thread = io_thread;
+    client_options.timeout = 10min;  // All sessions share the CPUs for up to millions of TLS handshakes.
     clients[index] = Client::connect(options.cluster_file, client_options);
   };
   // The ranks of a session wait for each other, so each has its own thread.
