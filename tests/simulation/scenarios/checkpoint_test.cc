@@ -122,8 +122,18 @@ TEST(Checkpoint, FailsOnAFullDiskOrACrashWithoutHarmingTrainingOrThePreviousOne)
   });
 }
 
+TEST(Checkpoint, SurvivesACrashAfterItsFirstFileWithoutHarmingTraining) {
+  run_scenario({.checks_latency = true}, [](Scenario& scenario) {
+    const Checkpointer& checkpointer = scenario.start_checkpoint({});
+    scenario.wait_until("the first file", [&] { return !scenario.cluster.checkpoint_disk.files.empty(); });
+    scenario.get_member(kTail).crash(CrashKind::kPowerLoss);
+    EXPECT_EQ(wait_for_checkpoint(scenario, checkpointer), StatusCode::kOk);
+  });
+}
+
 TEST(Checkpoint, ScansOnlyTheRangesOfAFailedServerAgain) {
   for (const bool is_shared : {true, false}) {
+    int completed_count = 0;
     run_scenario({.cluster = {.range_count = 6}}, [&](Scenario& scenario) {
       const auto& files = scenario.cluster.checkpoint_disk.files;
       SimulatedServer& server = scenario.get_member(kHead);
@@ -135,6 +145,7 @@ TEST(Checkpoint, ScansOnlyTheRangesOfAFailedServerAgain) {
       const Status status = wait_for_attempt(scenario, checkpointer);
       if (status.message == "a table was dropped during the cut") return;
       ASSERT_TRUE(status.is_ok()) << status.message;
+      ++completed_count;
 
       const Manifest& manifest = checkpointer.coordinator.get_manifest();
       size_t file_count = 1;
@@ -146,6 +157,7 @@ TEST(Checkpoint, ScansOnlyTheRangesOfAFailedServerAgain) {
       }
       scenario.network.remove_all_rules();
     });
+    EXPECT_GT(completed_count, 0);
   }
 }
 
