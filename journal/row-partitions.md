@@ -79,6 +79,8 @@ write time is 4 of that, and the unused end of each partition's last chunk the r
 
 - Growth was exactly predictable before. It now depends on which partitions get the rows, and the first estimate let a simulated server pass its limit by 0.5%.
   Reservations now add a chunk times the square root of the number of partitions.
+- The suspension was first tested when a fragment was applied. A large push staged during one, without a reservation, was committed after its end and took
+  servers to three times their limit, as an independent, model-run check found. A fragment now carries the decision from its staging.
 - I expected the extra work of creating a row to be the divisions. In the profile, dependent misses on the way to the partition's end, and
   reading the ids to rebuild an index, each cost more.
 

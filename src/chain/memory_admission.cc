@@ -177,6 +177,7 @@ bool MemoryAdmission::fits_window(size_t growth_bytes) const {
 }
 
 bool MemoryAdmission::can_admit(size_t growth_bytes) const {
+  if (clock_.is_resumption_pending()) return false;
   if (growth_bytes == 0) return true;
   return growth_bytes <= find_fullest_member().usage.get_free_bytes() &&
          (server_.downstream_memory.unacknowledged_bytes == 0 || fits_window(growth_bytes));

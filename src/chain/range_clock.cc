@@ -64,6 +64,7 @@ std::vector<RowEviction> RangeClock::choose_evictions() const {
 }
 
 void RangeClock::append_entry(const TimeEntry& entry) {
+  is_last_entry_resumption_ = log_.get_state().tables.is_creation_suspended() && !entry.is_creation_suspended;
   last_entry_index_ = log_.get_last_index() + 1;
   const RequestHeader header{.range = range_, .operation = Operation::kAdvanceTime, .flags = kNoReply, .arc = arc_};
   append_entry_(encode_frame(header, entry));

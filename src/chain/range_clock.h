@@ -25,6 +25,8 @@ class RangeClock {
   void handle_tick();
   /// Makes the tables with MemoryLimitAction::kSkip create no row until memory is free again.
   void suspend_row_creation();
+  /// While this holds, the applied state understates the rows that a new fragment creates.
+  [[nodiscard]] bool is_resumption_pending() const { return is_last_entry_resumption_ && is_entry_pending(); }
 
  private:
   [[nodiscard]] std::vector<RowEviction> choose_evictions() const;
@@ -40,6 +42,7 @@ class RangeClock {
   std::function<bool()> has_free_memory_;
   TimePoint due_time_;
   LogIndex last_entry_index_{};
+  bool is_last_entry_resumption_ = false;
   Timer timer_{transport_, [this] { advance_time(); }};
 };
 

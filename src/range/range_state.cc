@@ -50,7 +50,7 @@ Outcome RangeState::apply_entry(const Buffer& entry, RowReservation reservation)
   }
   switch (request.operation) {
     case Operation::kStage:
-      return sessions.stage_fragment(entry, std::move(reservation));
+      return sessions.stage_fragment(tables.mark_skipped_sections(entry), std::move(reservation));
     case Operation::kFence:
       return sessions.fence_session(request, decode_body<FenceRequest>(entry).owner);
     case Operation::kResolve:

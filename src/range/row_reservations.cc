@@ -110,7 +110,7 @@ std::unique_ptr<RowReservations::IdsByTable> RowReservations::find_missing_ids(c
     const TableId table = section.header.table;
     if (section.header.kind == SectionKind::kDelete) return;
     if (const RowTable* rows = tables_.find_table(table)) {
-      if (tables_.get_admission(section.header, *rows).is_suspended) return;
+      if (section.header.skips_new_rows != 0 || tables_.skips_new_rows(section.header, *rows)) return;
       const std::vector<uint64_t> ids = rows->list_missing_ids(section.ids);
       if (!ids.empty()) std::ranges::copy(ids, std::back_inserter((*ids_by_table)[table].ids));
     } else if (table != kPlaceholderTable && !tables_.get_dropped_tables().contains(table)) {

@@ -177,8 +177,24 @@ const RowPolicy& TableSet::get_row_policy(const SectionHeader& section, const Ro
 
 RowAdmission TableSet::get_admission(const SectionHeader& section, const RowTable& rows) const {
   if (!section.has_gradients()) return {};
-  const RowPolicy& policy = get_row_policy(section, rows);
-  return {policy.min_push_count, is_creation_suspended_ && policy.on_memory_limit == MemoryLimitAction::kSkip};
+  return {get_row_policy(section, rows).min_push_count, section.skips_new_rows != 0};
+}
+
+bool TableSet::skips_new_rows(const SectionHeader& section, const RowTable& rows) const {
+  return is_creation_suspended_ && section.has_gradients() &&
+         get_row_policy(section, rows).on_memory_limit == MemoryLimitAction::kSkip;
+}
+
+Buffer TableSet::mark_skipped_sections(const Buffer& fragment) const {
+  if (!is_creation_suspended_) return fragment;
+  Buffer copy = Buffer::copy_from(fragment.get_bytes());  // The log and the links share the original.
+  for (size_t offset = get_header<RequestHeader>(copy).get_sections_offset(); offset < copy.size();) {
+    auto& section = *reinterpret_cast<SectionHeader*>(copy.data() + offset);
+    const RowTable* rows = find_table(section.table);
+    if (rows != nullptr && skips_new_rows(section, *rows)) section.skips_new_rows = 1;
+    offset += section.get_section_bytes();
+  }
+  return copy;
 }
 
 void TableSet::create_table(const TableRecord& record) {

@@ -72,6 +72,13 @@ class TableSet {
 
   /// Refuses a request unless each section that it writes, or with `is_read` reads, matches a table.
   [[nodiscard]] Outcome check_sections(const Buffer& request, bool is_read = false) const;
+  /// Returns `fragment`, or during a suspension of row creation a copy whose affected sections create no row.
+  ///
+  /// Invariant: that is decided when a fragment is staged. It then reserves no memory, and its commit may follow the
+  /// end of the suspension.
+  [[nodiscard]] Buffer mark_skipped_sections(const Buffer& fragment) const;
+  /// Whether `section`, whose table is `rows`, would create no row if it were staged now.
+  [[nodiscard]] bool skips_new_rows(const SectionHeader& section, const RowTable& rows) const;
   /// Cannot fail. Skips the tables that were dropped after the fragment was staged.
   void apply_fragment(const Buffer& fragment);
   /// Returns the reply to the read sections of `request`.

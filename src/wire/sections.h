@@ -56,7 +56,8 @@ struct SectionHeader {
   uint32_t dim = 0;
   float learning_rate = 0;                   // For kGradients. The client fills in the table's default.
   DefinitionVersion definition_version = 0;  // For gradients. See TableRecord.
-  uint16_t has_default_learning_rate = 0;    // If 1, the client replaces learning_rate when it changes the version.
+  uint8_t has_default_learning_rate = 0;     // If 1, the client replaces learning_rate when it changes the version.
+  uint8_t skips_new_rows = 0;                // Only in a staged fragment. See TableSet::mark_skipped_sections().
 
   [[nodiscard]] bool is_read() const { return kind == SectionKind::kRead || kind == SectionKind::kReadState; }
   [[nodiscard]] bool is_bfloat16() const { return kind == SectionKind::kBfloat16Gradients; }

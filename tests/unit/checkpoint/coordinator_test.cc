@@ -8,10 +8,14 @@ namespace {
 using CheckpointCoordinatorTest = ScriptedTest;
 
 // A rollback of etcd can undo one split before another range splits.
-TEST_F(CheckpointCoordinatorTest, FailsIfTheArcsChangeAndTheRangeCountDoesNot) {
+TEST_F(CheckpointCoordinatorTest, FailsIfTheArcsChangeAfterTheScanAndTheRangeCountDoesNot) {
   const auto coordinator = std::make_unique<CheckpointCoordinator>(transport_, std::vector<std::string>{"m0"},
                                                                    CheckpointOptions{.directory = "checkpoint"});
   answer_open_request(0);
+  transport_.advance_time(10ms);
+  for (const auto& sent : transport_.take_frames(FrameType::kCheckpointRequest)) {
+    transport_.deliver_frame(sent.connection, encode_message(CheckpointResponse{.is_done = true}));
+  }
   transport_.advance_time(10ms);
   ASSERT_FALSE(coordinator->get_outcome().has_value());
 

@@ -46,7 +46,7 @@ void expect_layout_in_all_versions(const std::string& expected) {
 
 TEST(StoredLayout, FramesOfRangeFilesAreTheSameInAllVersions) {
   expect_layout_in_all_versions<RequestHeader>("{{44}42288{88}888{88}{88}8844}");
-  expect_layout_in_all_versions<SectionHeader>("{4444422}");
+  expect_layout_in_all_versions<SectionHeader>("{44444211}");
   expect_layout_in_all_versions<ChainHeader>("{{44}448844}");
   expect_layout_in_all_versions<FenceRequest>("{8}");
   expect_layout_in_all_versions<SyncMarker>("{88}");

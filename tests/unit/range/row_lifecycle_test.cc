@@ -66,7 +66,7 @@ class RowLifecycleTest : public testing::Test {
       tables.apply_time_entry({.advances_time = true, .is_creation_suspended = seed % 70 == 0});
     } else {
       const Buffer fragment = seed % 7 == 0 ? build_deletion(ids) : build_row_request({}, ids, kDim, -1);
-      tables.apply_fragment(restrict_request(fragment, {}, arc));
+      tables.apply_fragment(tables.mark_skipped_sections(restrict_request(fragment, {}, arc)));
     }
   }
 
@@ -142,11 +142,14 @@ TEST_F(RowLifecycleTest, AnIdGetsItsRowWithItsThirdPush) {
   EXPECT_EQ(get_rows().get_allocated_bytes(), 0);
 }
 
-TEST_F(RowLifecycleTest, ASuspensionSkipsOnlyNewRows) {
+TEST_F(RowLifecycleTest, AFragmentOfASuspensionSkipsOnlyNewRowsEvenAfterItsEnd) {
   create_table({.on_memory_limit = MemoryLimitAction::kSkip});
   push_rows({1});
   get_tables().apply_time_entry({.is_creation_suspended = true});
-  push_rows({1, 2});
+  const Buffer fragment = get_tables().mark_skipped_sections(build_row_request({}, {1, 2}, kDim, -1));
+  advance_time(1);
+  ASSERT_FALSE(get_tables().is_creation_suspended());
+  get_tables().apply_fragment(fragment);
   EXPECT_EQ(read_row(1), 2);
   EXPECT_EQ(list_ids(get_tables()), Ids{1});
   EXPECT_EQ(get_rows().get_discard_counts().skipped_gradients, 1);
