@@ -1,5 +1,6 @@
 """Follows the workers of job_worker.py through the attempts of a job."""
 
+import itertools
 import sys
 
 import job_worker
@@ -35,7 +36,7 @@ class JobProgress:
     def list_lost_step_counts(self, rank):
         """For each resumption, the acknowledged steps that it lacked."""
         events = [line.split() for line in (self.directory / f"{rank}.log").read_text().splitlines()]
-        pairs = zip(events, events[1:], strict=False)
+        pairs = itertools.pairwise(events)
         return [max(int(last) - int(step), 0) for (_, last), (event, step) in pairs if event == "resumed"]
 
     def finish_workers(self):

@@ -56,7 +56,7 @@ def test_deepfm_learns_from_parquet_files():
     pytest.importorskip("torch", minversion="2.3")
     pytest.importorskip("pyarrow")
     options = "--files 5 --workers 2 --plot loss.png"
-    output = run_command(sys.executable, ROOT / "examples/deepfm_stream/train.py", *options.split())
+    output = run_command(sys.executable, ROOT / "examples/deepfm_stream/train_deepfm.py", *options.split())
     assert float(re.search(r"Trained on 4 files. .*: ([\d.]+)", output)[1]) > 0.6
     assert Path("loss.png").exists()
 
