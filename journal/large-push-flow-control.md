@@ -42,3 +42,9 @@ the simulator and never waits.
 
 With requests of 256 KiB and no pacer, a trainer with a million rows of 64 floats repeated 448 requests per step. With it, one with 260,000 rows repeats
 none, where it had repeated 64 per step. A `RESOLVE` is still repeated by its sender, because its commit counts only under its ballot.
+
+## The first window was too large
+
+The first window was 128 fragments over all ranges, so 32 MiB with one range. The existing test with 12 workers and two pushes of 16 MiB each then offered 384 MiB to
+a queue of 64 MiB. The head refused the excess, and its retries took the bandwidth of the oldest push: 25 s instead of 5 on idle cores, and no progress for some workers on
+a busy machine. With at most 8 fragments per range it takes 7 to 8 s on the busy machine. Enough trainers still overflow the queue, but each then repeats 2 MiB per range.

@@ -17,6 +17,9 @@ constexpr Duration kLostRangeRetryDelay = 1s;
 /// and delay the commits and heartbeats behind them. No range waits for another: see DiskAdmission.
 constexpr size_t kClusterFragmentWindow = 128;
 constexpr size_t kMinRangeFragmentWindow = 2;
+/// The windows of dozens of pushes must fit a head's queue. It refuses the excess, whose retries would take the
+/// bandwidth of the push that has its turn.
+constexpr size_t kMaxRangeFragmentWindow = 8;
 constexpr size_t kMinBulkPushBytes = 2 * kMiB;
 constexpr uint64_t kPlaceholderTag = UINT32_MAX;
 
@@ -179,8 +182,8 @@ void PushPipeline::send_push(Push& push) {
   // Only a head that receives a fragment directly can merge it.
   std::optional<Router::Batch> batch;
   if (atomicity_ == Atomicity::kPush) batch.emplace(router_);
-  const size_t window =
-      std::max(kMinRangeFragmentWindow, kClusterFragmentWindow / router_.get_routes().get_map().ranges.size());
+  const size_t window = std::clamp(kClusterFragmentWindow / router_.get_routes().get_map().ranges.size(),
+                                   kMinRangeFragmentWindow, kMaxRangeFragmentWindow);
   push.is_fragment_sent.assign(push.fragments.size(), false);
   push.fragment_window = window;
   for (size_t index = 0; index < push.fragments.size(); ++index) {

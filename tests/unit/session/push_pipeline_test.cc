@@ -68,14 +68,14 @@ TEST_F(PushPipelineTest, APauseBetweenStepsCostsOneNoticeAndNoRequest) {
 
 TEST_F(PushPipelineTest, EachRangeHasItsOwnWindowOfFragments) {
   std::vector<uint64_t> ids;
-  for (uint64_t id = 0, counts[2] = {}; ids.size() < 2 * 66; ++id) {
-    if (counts[get_ring_position(table_.id, id) >> 63]++ < 66) ids.push_back(id);
+  for (uint64_t id = 0, counts[2] = {}; ids.size() < 2 * 10; ++id) {
+    if (counts[get_ring_position(table_.id, id) >> 63]++ < 10) ids.push_back(id);
   }
   push_rows(ids, 1, /*fragment_bytes=*/1);
-  const std::vector<Request> requests = take_requests(kStage, 2 * 64);
-  for (const size_t first : {64, 0}) {
+  const std::vector<Request> requests = take_requests(kStage, 2 * 8);
+  for (const size_t first : {8, 0}) {
     EXPECT_THAT(take_outcomes(), testing::IsEmpty());
-    for (size_t index = first; index < first + 64; ++index) send_reply(requests[index]);
+    for (size_t index = first; index < first + 8; ++index) send_reply(requests[index]);
     for (const Request& request : answer_requests(kStage, 2)) EXPECT_EQ(request.header.arc, requests[first].header.arc);
   }
   EXPECT_EQ(take_outcomes(), std::vector{StatusCode::kOk});
