@@ -50,6 +50,8 @@ class Session {
   [[nodiscard]] const std::shared_ptr<const RangeIndex>& get_range_index() const {
     return router_->get_routes().get_range_index();
   }
+  /// As the first large call does by itself.
+  void connect_to_all_threads() { router_->get_routes().connect_to_all_threads(); }
   [[nodiscard]] const ClientCounters& get_counters() const { return router_->get_counters(); }
   [[nodiscard]] const ManagerCaller& get_managers() const { return managers_; }
 

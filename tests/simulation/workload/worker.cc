@@ -41,6 +41,7 @@ Worker::Worker(VirtualNetwork& network, History& history, const SessionOptions& 
       record_(history.workers.emplace_back(WorkerRecord{get_host().address, options.worker_name, options.atomicity})),
       manager_addresses_(options.manager_addresses),
       uses_bfloat16_(uses_bfloat16),
+      uses_all_threads_(options.group_ranges && history.workers.size() % 2 == 0),
       session_(get_loop(), options, make_completion(start_call(CallKind::kOpen))) {}
 
 const Call& Worker::request_tables(TableAction action, const TableSpec& spec, const TableHandler& handle_table,
@@ -177,6 +178,7 @@ void Worker::complete_call(Call& call, const Status& status) {
   if (status.code == StatusCode::kSuperseded) is_open_ = false;
   if (call.kind == CallKind::kOpen && status.is_ok()) {
     is_open_ = true;
+    if (uses_all_threads_) session_.connect_to_all_threads();
     call.step = last_step_ = session_.get_commit().step;
   }
   if (Tracer::is_enabled()) write_trace("call {}: {}", describe_call(call), status.is_ok() ? "ok" : status.message);

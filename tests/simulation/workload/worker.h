@@ -59,6 +59,7 @@ class Worker : public VirtualProcess {
   WorkerRecord& record_;
   std::vector<std::string> manager_addresses_;
   bool uses_bfloat16_;
+  bool uses_all_threads_;  // Like a worker with large calls, whose gateways can change within an epoch.
   bool is_open_ = false;
   size_t pending_call_count_ = 0;
   uint64_t last_step_ = 0;
