@@ -81,7 +81,9 @@ void RowStore::prefetch_insertions(std::span<const uint64_t> ids) const {
   }
   const auto used_indexes = std::span(indexes).first(ids.size());
   for (const size_t index : used_indexes) prefetch_bytes(partitions_[index].rows.get(), sizeof(StorePartition));
-  for (const size_t index : used_indexes) partitions_[index].rows->prefetch_end();
+  for (const size_t index : used_indexes) {
+    if (const StorePartition& rows = *partitions_[index].rows; rows.get_row_count() > 0) rows.prefetch_end();
+  }
 }
 
 std::byte* RowStore::insert_record(uint64_t id) {
