@@ -142,7 +142,12 @@ TEST_P(ConnectionTest, ForkedChildHoldsNoSocket) {
   waitpid(child, nullptr, 0);
 }
 
-TEST_P(ConnectionTest, KilledProcessIsAnOrderlyCloseThenARefusal) {
+// GoogleTest runs a suite of this name first, before other tests have left threads. ThreadSanitizer permits no new
+// thread after the fork of a process that has several.
+using ConnectionDeathTest = ConnectionTest;
+INSTANTIATE_TEST_SUITE_P(All, ConnectionDeathTest, testing::Values(Encryption::kRemote, Encryption::kAlways));
+
+TEST_P(ConnectionDeathTest, KilledProcessIsAnOrderlyCloseThenARefusal) {
   listener.reset();
   const pid_t child = fork();
   if (child == 0) {
