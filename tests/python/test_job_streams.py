@@ -152,3 +152,20 @@ def test_an_edit_in_a_repeated_batch_of_a_queue_is_applied_once(cluster, name):
                 model.rows.weight.data.add_(10)
                 crash_if(batch == crash_batch)
     assert read_counts(cluster, name, BATCH_COUNT) == [1 + 10 * BATCH_COUNT] * BATCH_COUNT
+
+
+def test_an_uncaught_exception_ends_the_process_normally_while_an_iterator_exists(cluster, name, run_script):
+    source = """
+        import sys, torch, chainps, chainps.torch
+
+        def train():
+            with chainps.connect(sys.argv[1], sys.argv[2]) as client:
+                rows = chainps.torch.Embedding(9, 1, client=client, name=sys.argv[2])
+                batches = chainps.torch.resume(client, {"rows": rows}).iterate_batches(range(9))
+                for index in batches:
+                    rows(torch.tensor([index])).sum().backward()
+                    raise ValueError
+
+        train()
+    """
+    run_script(source, cluster.cluster_file, name, expected_exit_code=1)

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import functools
+import sys
 import threading
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
@@ -547,7 +548,8 @@ class Job:
                 yield window
             client._unfinished_window = window.outer_window
         except GeneratorExit:
-            if client._push_window is window and self._objects.has_unsaved_batches:
+            # While the interpreter exits, no call of the job can follow, and PyTorch aborts in state_dict().
+            if client._push_window is window and self._objects.has_unsaved_batches and not sys.is_finalizing():
                 with contextlib.suppress(Exception):  # A finalizer cannot raise, and a restart is then only refused.
                     self._objects.end_batches()
             raise
