@@ -48,3 +48,11 @@ none, where it had repeated 64 per step. A `RESOLVE` is still repeated by its se
 The first window was 128 fragments over all ranges, so 32 MiB with one range. The existing test with 12 workers and two pushes of 16 MiB each then offered 384 MiB to
 a queue of 64 MiB. The head refused the excess, and its retries took the bandwidth of the oldest push: 25 s instead of 5 on idle cores, and no progress for some workers on
 a busy machine. With at most 8 fragments per range it takes 7 to 8 s on the busy machine. Enough trainers still overflow the queue, but each then repeats 2 MiB per range.
+
+## A million rows, eight trainers and a crash
+
+    benchmarks/large_trainer.py --server-threads 4 --trainers 8 --dim 128 --ids 1000000 --table-rows 80000 --seconds 9 --crash
+
+On cac55ef, with four servers and a spare on 32 cores, both of two runs completed, and the replicas were identical afterwards. A step took 4.8 and 4.1 s on average,
+and at most 7.8 s. The fullest server peaked at 4.9 and 5.1 GB. Its rows, the budget, one push and the queue explain about 2.6 GB. I attribute the rest to the
+logs of the repair, which may take 2 GiB per thread, but did not measure that. No push of a full 2 GiB has been run.
