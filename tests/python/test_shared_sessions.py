@@ -240,3 +240,16 @@ def test_killed_rank_ends_the_others_and_leaves_whole_steps(cluster, table, name
             step = client.last_step
         assert step - 1 <= min(acknowledged_steps) <= max(acknowledged_steps) <= step
         assert read_rows(table, range(3000)) == [[step, step]] * 3000
+
+
+@pytest.mark.xfail(reason="a push that one rank refuses is no step for that rank", raises=chainps.TimeoutError)
+def test_gradient_that_one_rank_refuses_fails_the_step_of_all(ranks, name):
+    tables = run_on_ranks(lambda client: client.create_table(name, 1), ranks)
+    pushes = [table.push_async([1], [[1]]) for table in tables[1:]]
+    with pytest.raises(chainps.InvalidArgumentError):
+        tables[0].push([1], [[np.nan]])
+    try:
+        with pytest.raises(chainps.InvalidArgumentError):
+            pushes[0].result(1)
+    finally:
+        ranks[0].push({})
