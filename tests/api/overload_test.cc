@@ -184,7 +184,12 @@ TEST_F(OverloadTest, AHeadWhoseSuccessorsHaveStoppedAnswersRetry) {
     RawConnection& head = connect_member(0, ClientId{6});
     const Buffer fragment = build_wide_request(Operation::kStage, ClientId{6}, 4);
     for (const size_t position : {1, 2}) pause_node(cluster_->get_node(get_member(position).name));
-    for (int index = 0; index < 2048; ++index) head.send_bytes(fragment);
+    for (int index = 0; index < 2048; ++index) {
+      // Distinct fragments, because a repeat replaces the one that waits, and shares its reply.
+      auto& header = get_header<RequestHeader>(fragment);
+      header.request_id = header.fragment_index = index;
+      head.send_bytes(fragment);
+    }
     for (int index = 0; index < 2048; ++index) ASSERT_EQ(head.receive_reply_code(), ReplyCode::kRetry);
   };
   EXPECT_LT(measure_peak_growth_bytes(push_2_gib), 512 * kMiB);
