@@ -10,8 +10,10 @@ from namespace_network import find_missing_requirement
 
 
 @pytest.fixture(autouse=True, scope="session")
-def restore_sighup_in_children():
-    """Under nohup, children would inherit that SIGHUP is ignored. They do not inherit a handler."""
+def restore_signals_in_children():
+    """Children would inherit that nohup ignores SIGHUP, and a background job SIGINT. They do not inherit a handler."""
+    if signal.getsignal(signal.SIGINT) == signal.SIG_IGN:
+        signal.signal(signal.SIGINT, signal.default_int_handler)
     if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:
         signal.signal(signal.SIGHUP, lambda *_: None)
 

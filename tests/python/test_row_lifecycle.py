@@ -84,7 +84,8 @@ def test_only_rows_without_writes_expire(client, table):
     kept.push(IDS, ONES)
     client.alter_table(table.name, row_policy=chainps.RowPolicy(ttl_s=1))
     wait_until(lambda: not table.pull(IDS).any())
-    assert (table.count_rows(), kept.count_rows()) == (0, len(IDS))
+    wait_until(lambda: table.count_rows() == 0)  # It includes expired rows until their sweep.
+    assert kept.count_rows() == len(IDS)
 
 
 def test_an_id_gets_its_row_with_the_nth_push(client, name):
