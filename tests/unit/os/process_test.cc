@@ -29,6 +29,16 @@ TEST(Process, ReusedPidIsNotSignalled) {
   EXPECT_NO_THROW(wait_for_exit(process));
 }
 
+TEST(Process, DoesNotInheritIgnoredStopSignals) {
+  for (const int signal_number : {SIGINT, SIGTERM}) {
+    const auto previous_handler = std::signal(signal_number, SIG_IGN);
+    const ProcessId process = spawn_sleep();
+    EXPECT_EQ(std::signal(signal_number, previous_handler), SIG_IGN);
+    send_signal(process, signal_number);
+    EXPECT_NO_THROW(wait_for_exit(process));
+  }
+}
+
 TEST(Process, OutlivesTheSpawningThread) {
   const ProcessId process = std::async(std::launch::async, [] { return spawn_sleep(); }).get();
   std::this_thread::sleep_for(50ms);
