@@ -132,7 +132,7 @@ void DiscardCounters::convert_sample(ServerThreadSample& sample) {
   }
 }
 
-std::string format_server_metrics(const std::vector<ServerThreadSample>& threads) {
+std::string format_server_metrics(const std::vector<ServerThreadSample>& threads, uint64_t reserved_disk_bytes) {
   MetricWriter writer;
   writer.add_process_metrics();
   const ServerHeartbeat& process = threads.front().heartbeat;
@@ -140,6 +140,8 @@ std::string format_server_metrics(const std::vector<ServerThreadSample>& threads
   writer.add_sample({{"name", process.server.name}, {"failure_domain", process.server.failure_domain}}, 1);
   writer.add_metric("chainps_server_allocated_bytes", "Memory of rows and indexes.", process.allocated_bytes);
   writer.add_metric("chainps_server_memory_limit_bytes", "Limit of the allocated bytes.", process.memory_limit_bytes);
+  writer.add_metric("chainps_server_reserved_disk_bytes",
+                    "Free space that checkpoints and pushes leave for the saves of a stop.", reserved_disk_bytes);
   writer.add_metric("chainps_server_buffer_bytes", "Memory of messages in flight.", Buffer::get_referenced_bytes());
   add_content_metrics(writer, threads);
   add_discard_metrics(writer, threads);

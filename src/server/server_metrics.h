@@ -58,6 +58,6 @@ class DiscardCounters {
 };
 
 /// Returns a server's /metrics page. `threads` is not empty.
-std::string format_server_metrics(const std::vector<ServerThreadSample>& threads);
+std::string format_server_metrics(const std::vector<ServerThreadSample>& threads, uint64_t reserved_disk_bytes);
 
 }  // namespace chainps

@@ -308,7 +308,7 @@ class ServerProcess::State {
       }
       discard_counters_[sample.heartbeat.thread_index].convert_sample(sample);
     }
-    return format_server_metrics(samples);
+    return format_server_metrics(samples, capacity_->get_reservation().get_byte_count());
   }
 
   std::mutex metrics_mutex_;

@@ -1,13 +1,14 @@
 """A server holds only what it can save, so every stop fits its disk."""
 
 import contextlib
+import functools
 import re
 import signal
 import time
 
 import numpy as np
 import pytest
-from harness import TIMEOUT_S, count_rows, get_error, has_planned_chains, list_servers, wait_until
+from harness import TIMEOUT_S, count_rows, get_error, has_planned_chains, list_servers, read_metrics, wait_until
 
 import chainps
 
@@ -289,10 +290,19 @@ def test_full_server_has_space_for_local_checkpoints_a_stop_and_a_restart(namesp
         assert all((table.pull(ids) == 1).all() for ids in np.array_split(np.arange(row_count), 20))
 
 
+def wait_for_reservations(cluster, byte_count):
+    """A server measures what it would save twice a second."""
+    for server in wait_until_settled(cluster)["servers"]:
+        with cluster.hosts[server["name"]].enter_namespaces():
+            read_server_metrics = functools.partial(read_metrics, server["metrics_address"])
+            wait_until(read_server_metrics, lambda metrics: metrics["chainps_server_reserved_disk_bytes"] >= byte_count)
+
+
 def test_checkpoints_leave_the_space_of_a_save(namespace_cluster):
     cluster = namespace_cluster
     directory = configure_shared_disk(cluster, 6 * TIGHT_DISK_MIB)
     start_and_assign_rows(cluster)
+    wait_for_reservations(cluster, 100 << 20)
     cluster.run_command("checkpoint", "--output", directory / "first")  # 120 MiB, like the save.
     assert "No space left" in get_error("checkpoint", "--cluster", cluster.file, "--output", directory / "last")
     cluster.run_command("stop")
