@@ -1,0 +1,41 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "os/file.h"
+#include "os/location.h"
+
+// Blocking access to the files at a location (os/location.h). It offers only what an object store can: a file appears
+// whole, and is never changed. All functions are thread-safe, and throw an Error that names the location. A missing
+// file is kNotFound.
+namespace chainps {
+
+class RandomAccessFile {
+ public:
+  explicit RandomAccessFile(std::string location);
+
+  [[nodiscard]] const std::string& get_location() const { return location_; }
+  [[nodiscard]] uint64_t get_size() const { return size_; }
+  /// Returns fewer than `byte_count` bytes only at the end of the file. For an object, each call is a request.
+  [[nodiscard]] Buffer read_range(uint64_t offset, size_t byte_count) const;
+
+ private:
+  std::string location_;
+  FileDescriptor descriptor_;  // None for an object.
+  uint64_t size_ = 0;
+};
+
+/// Durably moves the local file at `path` to `location`, which it replaces. A directory must be on the same file
+/// system.
+void upload_file(const std::filesystem::path& path, const std::string& location);
+/// Creates a small file atomically and durably. Throws kConflict if it exists with another content.
+void publish_bytes(const std::string& location, std::string_view content);
+/// Removes a file or an empty directory, if it exists.
+void remove_location(const std::string& location);
+/// Returns the sorted names of the files and directories in the directory `location`. A missing one has none.
+std::vector<std::string> list_location(const std::string& location);
+
+}  // namespace chainps
