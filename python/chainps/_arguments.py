@@ -36,6 +36,7 @@ def convert_string(parameter: str, value: str) -> str:
 
 
 def convert_integer(parameter: str, value: Any, minimum: int = 0, maximum: int = 2**64 - 1) -> int:
+    _refuse_bool(parameter, value, "an integer")
     try:
         integer = operator.index(value)
     except TypeError:
@@ -48,6 +49,7 @@ def convert_integer(parameter: str, value: Any, minimum: int = 0, maximum: int =
 def convert_float(parameter: str, value: Any) -> float:
     if getattr(value, "ndim", None) == 0:
         value = value.item()
+    _refuse_bool(parameter, value, "a number")
     return float(check_type(parameter, value, (float, numbers.Real), "a number"))
 
 
@@ -133,6 +135,12 @@ def convert_output(parameter: str, output: Any, expected_shape: tuple[int, ...])
 def decode_values(values: NDArray[Any]) -> NDArray[np.float32]:
     """Returns the result of `convert_gradients` as float32."""
     return (values.astype(np.uint32) << np.uint32(16)).view(np.float32) if values.dtype == np.uint16 else values
+
+
+def _refuse_bool(parameter: str, value: object, description: str) -> None:
+    """A bool is an int in Python, but as a number it is usually a misplaced argument."""
+    if isinstance(value, bool):
+        raise ArgumentTypeError(f"{parameter} must be {description}, got {value}")
 
 
 def _view_bfloat16_bits(parameter: str, values: Any) -> NDArray[np.uint16] | None:

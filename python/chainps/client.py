@@ -579,8 +579,10 @@ class Client:
         """Sends a push that `_admit_push` has admitted."""
         try:
             return run_push(send)
-        except ConflictError:
-            if window := self._get_push_window():
+        except (ConflictError, InvalidArgumentError) as error:
+            # A rank's invalid values take no job step, so the shared step that they fail takes none on any rank.
+            is_refused = isinstance(error, ConflictError) or self.ranks_per_session > 1
+            if is_refused and (window := self._get_push_window()):
                 window.release_refused_push()
             raise
 

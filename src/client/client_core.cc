@@ -75,7 +75,7 @@ void ClientCore::open_session(const Call& call, const SessionOptions& options) {
       cluster_id_ = session_->get_cluster_id();
       worker_ = session_->get_worker();
       range_index_ = session_->get_range_index();
-      steps_ = StepTracker(session_->get_last_step());
+      steps_ = StepTracker(session_->get_last_step(), /*is_shared=*/segments_ != nullptr);
       is_open_ = true;
     }
     complete_call(call, status);

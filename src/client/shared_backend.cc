@@ -117,17 +117,6 @@ struct PartIdentity {
   std::optional<float> learning_rate;
 };
 
-void check_shared_values(const PushPart& part, std::span<const float> values) {
-  const std::optional<size_t> index =
-      find_invalid_value(values, SectionHeader{.kind = part.kind}.get_magnitude_limit());
-  if (!index) return;
-  const size_t dim = get_section_dim(part.table->spec, part.kind);
-  throw_error(StatusCode::kInvalidArgument,
-              "table {:?}: the value of id {}, column {} is {}; NaN, infinity and gradients whose square overflows "
-              "float32 are invalid",
-              part.table->spec.name, part.ids[*index / dim], *index % dim, values[*index]);
-}
-
 /// Leases the segment of `command.parts`, and returns where they are in it.
 std::vector<SharedRows> allocate_shared_rows(SegmentPool& segments, SharedRowsCommand& command) {
   command.lease = segments.acquire_segment(count_shared_bytes(command.parts));
@@ -169,6 +158,7 @@ SharedRowsCommand make_shared_pull(SegmentPool& segments, std::span<const PullPa
   return command;
 }
 
+// Only the host checks the values. If this rank refused a NaN, its next push would join the others' current step.
 SharedRowsCommand make_shared_push(SegmentPool& segments, std::span<const PushPart> parts, uint64_t& fingerprint) {
   SharedRowsCommand command{.operation = RankOperation::kPush};
   for (const PushPart& part : parts)
@@ -181,7 +171,6 @@ SharedRowsCommand make_shared_push(SegmentPool& segments, std::span<const PushPa
     std::ranges::copy(part.values, values.begin());
     decode_bfloat16(part.bfloat16_values, values.data());
     std::ranges::fill(values.subspan(part.values.size() + part.bfloat16_values.size()), 0.0F);
-    check_shared_values(part, values);
     fingerprint = hash_encoded_value(PartIdentity{part.table->id, part.kind, part.learning_rate}, fingerprint);
     fingerprint = hash_bytes(std::as_bytes(values), hash_bytes(std::as_bytes(ids), fingerprint));
   }

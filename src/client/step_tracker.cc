@@ -26,8 +26,9 @@ Status describe_failures(const std::vector<StepTracker::Push>& pushes) {
 
 }  // namespace
 
-StepTracker::StepTracker(uint64_t last_step)
-    : highest_submitted_step_(last_step),
+StepTracker::StepTracker(uint64_t last_step, bool is_shared)
+    : is_shared_(is_shared),
+      highest_submitted_step_(last_step),
       last_push_(std::make_shared<CallState>(CallState{.step = last_step, .report_count = 1, .is_ready = true})) {}
 
 uint64_t StepTracker::get_highest_step() const {
@@ -97,6 +98,9 @@ void StepTracker::end_wait(const Push& push, bool has_outcome) {
   --push->waiter_count;
   if (!has_outcome) return mark_timed_out(push);
   mark_reported(push);
+  // Invariant: the ranks of a shared session select equal default steps. The rank whose values were invalid pushes
+  // others next, so a rank that repeats its own must not reuse the step.
+  if (is_shared_ && push->status.code == StatusCode::kInvalidArgument) return;
   if (push->is_aborted && push->step == highest_submitted_step_ && is_unused_step(push->step)) awaited_failure_ = push;
 }
 

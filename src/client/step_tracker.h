@@ -19,8 +19,8 @@ class StepTracker {
  public:
   using Push = std::shared_ptr<CallState>;
 
-  /// `last_step` is that of the worker's earlier processes.
-  explicit StepTracker(uint64_t last_step = 0);
+  /// `last_step` is that of the worker's earlier processes. `is_shared` is true for a rank of a shared session.
+  explicit StepTracker(uint64_t last_step = 0, bool is_shared = false);
 
   [[nodiscard]] uint64_t get_last_step() const { return last_push_->step; }
   /// The highest step that is pending or acknowledged.
@@ -60,6 +60,7 @@ class StepTracker {
   void mark_timed_out(const Push& push);
   void add_unreported_failure(const Push& push);
 
+  bool is_shared_;
   uint64_t min_default_step_ = 0;
   uint64_t highest_submitted_step_;
   Push last_push_;

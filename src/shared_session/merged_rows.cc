@@ -1,6 +1,12 @@
 #include "shared_session/merged_rows.h"
 
+#include <fmt/ranges.h>
+
 #include <map>
+#include <set>
+
+#include "base/error.h"
+#include "base/value_check.h"
 
 namespace chainps {
 namespace {
@@ -73,6 +79,18 @@ void check_learning_rates(const RankShares& shares) {
   }
 }
 
+/// Returns the end of an error message: the ranks whose own values are invalid, if any.
+std::string describe_invalid_ranks(const RankCalls& calls) {
+  std::set<uint32_t> ranks;
+  for (const auto& [key, shares] : group_shares(calls)) {
+    const float limit = SectionHeader{.kind = key.second}.get_magnitude_limit();
+    for (const RankShare& share : shares) {
+      if (find_invalid_value(std::span<const float>(share.rows.values), limit)) ranks.insert(share.rank);
+    }
+  }
+  return ranks.empty() ? "" : fmt::format("; the local ranks {} have pushed such values", fmt::join(ranks, ", "));
+}
+
 }  // namespace
 
 std::vector<Buffer> build_merged_push(const RangeIndex& ranges, const RankCalls& calls, const MergeOptions& options) {
@@ -92,7 +110,11 @@ std::vector<Buffer> build_merged_push(const RangeIndex& ranges, const RankCalls&
                      concatenate_shares(shares, &SharedRows::values, buffers, *copies), part.kind, part.learning_rate});
   }
   copies.reset();
-  return build_push(ranges, parts, {.rounds_gradients = options.bfloat16, .pool = pool});
+  try {
+    return build_push(ranges, parts, {.rounds_gradients = options.bfloat16, .pool = pool});
+  } catch (const Error& error) {
+    throw_error(error.get_status().code, "{}{}", error.get_status().message, describe_invalid_ranks(calls));
+  }
 }
 
 MergedPull::MergedPull(RankCalls calls, const MergeOptions& options)

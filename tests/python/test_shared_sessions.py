@@ -101,8 +101,8 @@ def test_step_waits_for_a_rank_whose_push_was_refused_or_is_late(ranks, table):
     future = ranks[0].push_async(update)
     with pytest.raises(chainps.PushTimeoutError):
         ranks[1].push(update, timeout=0.05)
-    with pytest.raises(chainps.InvalidArgumentError, match="id 1, column 1 is nan"):
-        ranks[2].push({table: ([1], [[0, np.nan]])})
+    with pytest.raises(chainps.InvalidArgumentError, match="must have shape"):
+        ranks[2].push({table: ([1], [[0, 0, 0]])})
     assert read_rows(table, [1]) == [[0, 0]]
     ranks[2].push(update)
     ranks[1].push(update, step=1)
@@ -242,14 +242,15 @@ def test_killed_rank_ends_the_others_and_leaves_whole_steps(cluster, table, name
         assert read_rows(table, range(3000)) == [[step, step]] * 3000
 
 
-@pytest.mark.xfail(reason="a push that one rank refuses is no step for that rank", raises=chainps.TimeoutError)
-def test_gradient_that_one_rank_refuses_fails_the_step_of_all(ranks, name):
-    tables = run_on_ranks(lambda client: client.create_table(name, 1), ranks)
-    pushes = [table.push_async([1], [[1]]) for table in tables[1:]]
-    with pytest.raises(chainps.InvalidArgumentError):
-        tables[0].push([1], [[np.nan]])
-    try:
-        with pytest.raises(chainps.InvalidArgumentError):
-            pushes[0].result(1)
-    finally:
-        ranks[0].push({})
+def test_gradient_that_one_rank_refuses_fails_the_step_of_all(ranks, table):
+    update, message = {table: ([1], [[-1, -1]])}, "id 1, column 1 .* is nan.*the local ranks 2 have"
+    pushes = [rank.push_async(update) for rank in ranks[:2]]
+    with pytest.raises(chainps.InvalidArgumentError, match=message):
+        ranks[2].push({table: ([1], [[0, np.nan]])})
+    for push in pushes:
+        with pytest.raises(chainps.InvalidArgumentError, match=message):
+            push.result()
+    assert read_rows(table, [1]) == [[0, 0]]
+    run_on_ranks(lambda rank: rank.push(update), ranks)  # Two ranks repeat their gradient, and one does not.
+    assert read_rows(table, [1]) == [[3, 3]]
+    assert [rank.last_step for rank in ranks] == [2] * RANK_COUNT
