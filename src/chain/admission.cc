@@ -29,7 +29,8 @@ void Admission::submit_request(Buffer request, bool is_synced) {
   if (const auto refusal = check_request(request)) {
     replies_.refuse_request(request, *refusal);
   } else if (is_synced) {
-    if (get_header<RequestHeader>(request).operation == Operation::kStage) clock_.advance_time();
+    const Operation operation = get_header<RequestHeader>(request).operation;
+    if (operation == Operation::kStage || operation == Operation::kAdvanceWriteTime) clock_.advance_time();
     commit_pacer_.submit_request(std::move(request));
   } else {
     hold_request(std::move(request));

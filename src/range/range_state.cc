@@ -69,6 +69,9 @@ Outcome RangeState::apply_entry(const Buffer& entry, RowReservation reservation)
     case Operation::kAdvanceTime:
       tables.apply_time_entry(decode_body<TimeEntry>(entry));
       break;
+    case Operation::kAdvanceWriteTime:
+      tables.advance_write_time();
+      break;
     case Operation::kPull:
     case Operation::kCommit:
     case Operation::kBarrier:

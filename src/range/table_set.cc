@@ -123,6 +123,8 @@ TableSet::TableSet(TableSet& whole, const Arc& arc)
       dropped_tables_(whole.dropped_tables_),
       anonymous_pushes_(whole.anonymous_pushes_),
       time_(whole.time_),
+      clock_time_(whole.clock_time_),
+      changes_(whole.changes_, arc),
       is_creation_suspended_(whole.is_creation_suspended_),
       has_applied_deletion_(whole.has_applied_deletion_) {
   for (const auto& [id, table] : whole.tables_) create_table(whole.get_record(id));
@@ -232,16 +234,25 @@ void TableSet::drop_table(TableId table) {
 void TableSet::apply_time_entry(const TimeEntry& entry) {
   is_creation_suspended_ = entry.is_creation_suspended;
   if (!entry.advances_time) return;
-  ++time_;
-  for (const auto& [id, table] : tables_) table->set_time(time_);
+  set_write_time(std::max(time_, ++clock_time_));
   for (const TableId table : expiring_tables_) {
     if (const auto ttl_s = get_row_policy(table).ttl_s) {
-      raise_cutoff(table, compute_ttl_cutoff(time_, *ttl_s), ExpiryCause::kTtl);
+      raise_cutoff(table, compute_ttl_cutoff(clock_time_, *ttl_s), ExpiryCause::kTtl);
     }
   }
   for (const auto& [table, version, cutoff] : entry.evictions) {
     if (version == get_version(table)) raise_cutoff(table, cutoff, ExpiryCause::kMaxRowCount);
   }
+}
+
+void TableSet::advance_write_time() {
+  constexpr RowTime kMaxLead = 16;  // A row may outlive its TTL by as many seconds.
+  if (time_ < clock_time_ + kMaxLead) set_write_time(time_ + 1);
+}
+
+void TableSet::set_write_time(RowTime time) {
+  time_ = time;
+  for (const auto& [id, table] : tables_) table->set_time(time_);
 }
 
 void TableSet::raise_cutoff(TableId table, WriteRank cutoff, ExpiryCause cause) {
@@ -252,7 +263,7 @@ void TableSet::raise_cutoff(TableId table, WriteRank cutoff, ExpiryCause cause) 
 }
 
 RangeTimeState TableSet::get_time_state() const {
-  RangeTimeState state{time_, is_creation_suspended_};
+  RangeTimeState state{time_, is_creation_suspended_, {}, clock_time_};
   for (const auto& [id, table] : tables_) {
     if (table->get_cutoff() > 0) state.cutoffs.push_back({id, table->get_cutoff()});
   }
@@ -260,9 +271,9 @@ RangeTimeState TableSet::get_time_state() const {
 }
 
 void TableSet::restore_time_state(const RangeTimeState& state) {
-  time_ = state.time;
+  set_write_time(state.time);
+  clock_time_ = state.clock_time;
   is_creation_suspended_ = state.is_creation_suspended;
-  for (const auto& [id, table] : tables_) table->set_time(time_);
   for (const auto& [table, cutoff] : state.cutoffs) raise_cutoff(table, cutoff, ExpiryCause::kTtl);
 }
 
@@ -294,6 +305,8 @@ void TableSet::set_copy_cursor(std::optional<RowCursor> cursor) {
 
 void TableSet::swap_rows(TableSet& other) {
   CHAINPS_CHECK(time_ == other.time_ && std::ranges::equal(std::views::keys(tables_), std::views::keys(other.tables_)));
+  changes_.clear();
+  other.changes_.clear();
   std::swap(tables_, other.tables_);
   std::swap(table_index_, other.table_index_);
   std::swap(unswept_tables_, other.unswept_tables_);
@@ -327,6 +340,7 @@ Outcome TableSet::import_rows(const Buffer& request) {
   RowTable* table = find_table(header.table);
   if (dropped_tables_.contains(header.table)) return {ReplyCode::kDroppedTable, header.table};
   if (table == nullptr) return {ReplyCode::kUnknownTable, std::vector{header.table}};
+  changes_.clear();
   const bool has_ages = header.layout != ImportLayout::kPlainRows;
   const RecordKind kind = header.layout == ImportLayout::kPushCounters ? RecordKind::kPushCounter : RecordKind::kRow;
   const size_t record_bytes = get_record_bytes(table->get_spec(), header.layout);
@@ -383,7 +397,10 @@ void TableSet::apply_fragment(const Buffer& fragment) {
   const std::span<const RequestHeader> pushes = list_push_headers(fragment);
   for_each_section_slice(*this, fragment, /*is_read=*/false, [&](const SectionSlice& slice) {
     const SectionHeader& section = slice.section.header;
-    if (section.kind == SectionKind::kDelete) record_deletion();
+    if (section.kind == SectionKind::kDelete) {
+      record_deletion();
+      changes_.record_deletions(section.table, slice.found.ids, row_count_);
+    }
     for (const RequestHeader& push : pushes) {
       if (section.has_gradients()) {
         anonymous_pushes_.record_push({section.table, push.worker, push.step});

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "range/anonymous_pushes.h"
+#include "range/change_log.h"
 #include "range/outcome.h"
 #include "rows/row_table.h"
 #include "wire/time_entry.h"
@@ -26,6 +27,7 @@ struct RangeTimeState {
   RowTime time = kInitialRowTime;
   bool is_creation_suspended = false;
   std::vector<TableCutoff> cutoffs;  // Those above 0.
+  RowTime clock_time = kInitialRowTime;
 };
 
 /// The rows of one range. Methods that take a request expect one that has passed validate_request().
@@ -44,7 +46,15 @@ class TableSet {
   void apply_time_entry(const TimeEntry& entry);
   [[nodiscard]] RangeTimeState get_time_state() const;
   void restore_time_state(const RangeTimeState& state);
+  /// The time of the next writes.
   [[nodiscard]] RowTime get_time() const { return time_; }
+  /// Counts seconds, for TTLs and ages. Invariant: no write has an earlier time than the clock, so none expires early.
+  [[nodiscard]] RowTime get_clock_time() const { return clock_time_; }
+  /// Lets the write time lead the clock by one more, up to a limit. A checkpoint does so before its mark, or the next
+  /// increment would repeat all writes of the current second.
+  void advance_write_time();
+  [[nodiscard]] ChangeLog& get_changes() { return changes_; }
+  [[nodiscard]] const ChangeLog& get_changes() const { return changes_; }
   [[nodiscard]] bool is_creation_suspended() const { return is_creation_suspended_; }
   /// The tables whose policy has a ttl_s or a max_row_count.
   [[nodiscard]] const boost::container::flat_set<TableId>& get_expiring_tables() const { return expiring_tables_; }
@@ -119,6 +129,7 @@ class TableSet {
   template <class Change>
   uint64_t change_table(const RowTable& table, const Change& change);
   void take_rows(TableSet& source, const Arc& arc);
+  void set_write_time(RowTime time);
   void raise_cutoff(TableId table, WriteRank cutoff, ExpiryCause cause);
   void apply_copy_cursor(TableId table, RowTable& rows) const;
   [[nodiscard]] const TableRecord* find_altered_record(TableId table) const;
@@ -133,6 +144,8 @@ class TableSet {
   boost::container::flat_set<TableId> unswept_tables_;
   TableId swept_table_{};  // Sweeps take turns, from this table on.
   RowTime time_ = kInitialRowTime;
+  RowTime clock_time_ = kInitialRowTime;
+  ChangeLog changes_;
   bool is_creation_suspended_ = false;
   bool has_applied_deletion_ = false;  // Each part of a split keeps that of the whole.
   std::optional<RowCursor> copy_cursor_;

@@ -38,8 +38,11 @@ inline std::byte* get_row_record(float* row) { return reinterpret_cast<std::byte
 using WriteRank = uint64_t;
 
 constexpr WriteRank get_first_rank(RowTime time) { return WriteRank{time} << 32; }
+constexpr WriteRank get_write_rank(RowTime write_time, uint64_t position) {
+  return get_first_rank(write_time) | static_cast<uint32_t>(position);
+}
 inline WriteRank get_write_rank(const std::byte* record, uint64_t position) {
-  return get_first_rank(read_write_time(record)) | static_cast<uint32_t>(position);
+  return get_write_rank(read_write_time(record), position);
 }
 
 }  // namespace chainps

@@ -106,6 +106,8 @@ enum class FrameType : uint32_t {
   // Only in the files of a checkpoint.
   kCheckpointStop = 156,
   kCheckpointManifest = 157,
+  kIncrementBegin = 158,
+  kDeletedRows = 159,
 
   // etcd/survey.cc
   kEtcdMemberState = 192,

@@ -119,6 +119,7 @@ Status validate_request(const Buffer& frame) {
     case Operation::kResolve:
     case Operation::kCloseSession:
     case Operation::kBarrier:
+    case Operation::kAdvanceWriteTime:
       return validate_body<EmptyBody>(frame);
   }
   return make_status(kInvalid, "operation {} is unknown", to_underlying(operation));

@@ -44,6 +44,7 @@ enum class Operation : uint16_t {
   kListSessions = 12,        // No body. Reply: ListSessionsReply.
   kCreateTable = 13,         // Body: TableRecord. It also replaces a definition that it supersedes.
   kAdvanceTime = 14,         // Body: TimeEntry (wire/time_entry.h). Only the head creates it.
+  kAdvanceWriteTime = 15,    // No body. See TableSet::advance_write_time().
 };
 
 /// A member that receives a request from its client, relays it upstream to the head, and answers it in place of the
