@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -200,6 +201,9 @@ class Client {
   void set_min_default_step(uint64_t step);
   /// Permits pushes without a step again, for a caller who has learned the outcomes of its timed-out pushes otherwise.
   void forget_timed_out_pushes();
+  /// Shows values such as the loss in `chainps status --workers` and the servers' metrics. It sends nothing itself: the
+  /// mean of each name travels with the worker's next report. Of a shared session, only the values of rank 0 count.
+  void report_metrics(const std::map<std::string, double>& values);
   /// Identifies this worker in the result of list_workers().
   [[nodiscard]] uint64_t get_worker_hash() const;
   /// Returns the counters as of the last completed call.

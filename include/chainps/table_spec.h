@@ -40,6 +40,9 @@ struct Optimizer {
   /// As in FBGEMM, a step decays only its own row, and adam is always decoupled. ftrl requires 0.
   float weight_decay = 0;
   WeightDecayMode weight_decay_mode = WeightDecayMode::kL2;  // sgd, adagrad, rowwise_adagrad
+  /// Any optimizer: a push fails with kInvalidArgument if the gradient of a row, after duplicate ids are summed, has a
+  /// larger L2 norm. 0 is no limit, since a suitable one depends on the model. See docs/monitoring.md.
+  float max_gradient_norm = 0;
 
   static Optimizer make_sgd(float learning_rate);
   static Optimizer make_adagrad(float learning_rate, float epsilon = 1e-10F, float initial_accumulator = 0);

@@ -61,6 +61,7 @@ Status validate_optimizer(const Optimizer& optimizer) {
       validate_non_negative("l2", optimizer.l2),
       validate_non_negative("beta", optimizer.beta),
       validate_non_negative("weight_decay", optimizer.weight_decay),
+      validate_non_negative("max_gradient_norm", optimizer.max_gradient_norm),
       validate_count("weight_decay_mode", to_underlying(optimizer.weight_decay_mode), 0,
                      to_underlying(WeightDecayMode::kDecoupled)),
   });

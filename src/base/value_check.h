@@ -16,4 +16,8 @@ inline constexpr float kMagnitudeLimit = 0x1p64F;
 std::optional<size_t> find_invalid_value(std::span<const float> values, float magnitude_limit = kMagnitudeLimit);
 std::optional<size_t> find_invalid_value(std::span<const Bfloat16> values, float magnitude_limit = kMagnitudeLimit);
 
+/// Returns the squared L2 norm.
+double sum_squares(std::span<const float> values);
+double sum_squares(std::span<const Bfloat16> values);
+
 }  // namespace chainps

@@ -39,6 +39,7 @@ void ClientRegistry::disconnect_client(ConnectionId connection) {
 
 void ClientRegistry::erase_client(ClientId client) {
   clients_.erase(client);
+  reports_.remove_client(client);
   publish_event(client, /*is_connected=*/false);
 }
 
@@ -173,21 +174,11 @@ Buffer ClientRegistry::build_refusal(const Buffer& request, const Outcome& outco
 
 void ClientRegistry::close_connections() {
   for (const auto& [connection, client] : std::exchange(connections_, {})) transport_.close_connection(connection);
-  for (const auto& [id, client] : std::exchange(clients_, {})) publish_event(id, /*is_connected=*/false);
+  for (const auto& [id, client] : std::exchange(clients_, {})) erase_client(id);
 }
 
 void ClientRegistry::record_report(ConnectionId connection, WorkerReport report) {
-  reported_latencies_ += report.latencies;
-  if (report.progress.name.empty() || report.progress.name.size() > kMaxReportedNameBytes) return;
-  clients_.at(connections_.at(connection)).progress = std::make_unique<ReportedProgress>(std::move(report.progress));
-}
-
-std::vector<ReportedProgress> ClientRegistry::list_worker_progress() const {
-  std::vector<ReportedProgress> workers;
-  for (const auto& [id, client] : clients_) {
-    if (client.progress) workers.push_back(*client.progress);
-  }
-  return workers;
+  reports_.record_report(connections_.at(connection), std::move(report), transport_.get_time());
 }
 
 }  // namespace chainps

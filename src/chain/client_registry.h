@@ -5,10 +5,10 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "chain/sibling_threads.h"
+#include "chain/worker_reports.h"
 #include "range/outcome.h"
 #include "wire/control_messages.h"
 #include "wire/transport.h"
-#include "wire/worker_report.h"
 
 namespace chainps {
 
@@ -74,11 +74,12 @@ class ClientRegistry {
   }
   void close_connections();
 
-  /// `connection` is a client's. The worker's progress is kept until that client has no connection.
+  /// `connection` is a client's. The report is kept until that client has no connection.
   void record_report(ConnectionId connection, WorkerReport report);
-  [[nodiscard]] const CallLatencies& get_reported_latencies() const { return reported_latencies_; }
-  /// Of the named workers that report to this thread.
-  [[nodiscard]] std::vector<ReportedProgress> list_worker_progress() const;
+  [[nodiscard]] const ReportTotals& get_report_totals() const { return reports_.get_totals(); }
+  [[nodiscard]] std::vector<ReceivedReport> list_latest_reports() const {
+    return reports_.list_latest_reports(transport_.get_time());
+  }
   [[nodiscard]] ServedClientCounters get_counters() const { return {clients_.size(), reply_count_, refusal_count_}; }
 
  private:
@@ -86,7 +87,6 @@ class ClientRegistry {
     boost::container::small_vector<ConnectionId, 2> connections;
     uint32_t reply_count = 0;
     TimePoint last_frame_time;
-    std::unique_ptr<ReportedProgress> progress;
 
     [[nodiscard]] ConnectionId get_reply_connection() const { return connections[reply_count % connections.size()]; }
   };
@@ -109,7 +109,7 @@ class ClientRegistry {
   TimePoint recount_time_;
   uint64_t reply_count_ = 0;
   uint64_t refusal_count_ = 0;
-  CallLatencies reported_latencies_;
+  WorkerReports reports_;
   boost::unordered_flat_map<ClientId, Client> clients_;
   boost::unordered_flat_map<ClientId, ServerClient> server_clients_;
   boost::unordered_flat_set<ClientId> relayed_clients_;

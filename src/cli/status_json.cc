@@ -76,7 +76,7 @@ Json describe_local_nodes(std::vector<LocalNode> nodes, NodeRole role) {
 
 }  // namespace
 
-std::string format_status_json(const StatusReport& report) {
+std::string format_status_json(const StatusReport& report, const Json& additions) {
   const StatusResponse& response = report.response;
   Json document = {{"healthy", response.is_fully_operational()},
                    {"settled", is_settled(response.map) && list_unreleased_servers(response).empty()},
@@ -100,6 +100,7 @@ std::string format_status_json(const StatusReport& report) {
     document["managers"] = describe_local_nodes(report.local_nodes, NodeRole::kManager);
     document["etcd_members"] = describe_local_nodes(report.local_nodes, NodeRole::kEtcd);
   }
+  document.update(additions);
   return document.dump(2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + "\n";
 }
 

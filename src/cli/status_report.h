@@ -1,5 +1,7 @@
 #pragma once
 
+#include <nlohmann/json.hpp>
+
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -21,7 +23,8 @@ StatusReport fetch_status_report(const std::filesystem::path& cluster_file, Dura
 
 uint64_t count_rows(const ServerStatus& server);
 
-std::string format_status_json(const StatusReport& report);
+/// `additions` is an object.
+std::string format_status_json(const StatusReport& report, const nlohmann::ordered_json& additions);
 std::string format_status_text(const StatusReport& report);
 
 }  // namespace chainps

@@ -86,6 +86,7 @@ std::string format_settings(const TableSpec& spec) {
     text += fmt::format(", weight_decay {} ({})", optimizer.weight_decay,
                         is_adam || optimizer.weight_decay_mode == WeightDecayMode::kDecoupled ? "decoupled" : "l2");
   }
+  if (optimizer.max_gradient_norm > 0) text += fmt::format(", max_gradient_norm {}", optimizer.max_gradient_norm);
   const RowPolicy& policy = spec.row_policy;
   return text + fmt::format("\n  row policy: ttl_s {}, max_row_count {}, min_push_count {}, on_memory_limit {}\n",
                             format_limit(policy.ttl_s), format_limit(policy.max_row_count), policy.min_push_count,
@@ -159,6 +160,8 @@ class AlterationOptions {
 void add_optimizer_options(AlterationOptions& options) {
   using enum OptimizerKind;
   options.add_number("--learning-rate", &Optimizer::learning_rate, {kSgd, kAdagrad, kRowWiseAdagrad, kAdam, kFtrl});
+  options.add_number("--max-gradient-norm", &Optimizer::max_gradient_norm,
+                     {kSgd, kAdagrad, kRowWiseAdagrad, kAdam, kFtrl});
   options.add_number("--weight-decay", &Optimizer::weight_decay, {kSgd, kAdagrad, kRowWiseAdagrad, kAdam});
   const auto parse_mode = [](const std::string& name) {
     return name == "l2" ? WeightDecayMode::kL2 : WeightDecayMode::kDecoupled;

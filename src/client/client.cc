@@ -58,7 +58,9 @@ ThreadPool* select_pool(const ClientCore& core, const std::vector<Part>& parts) 
 
 PullPlan prepare_pull(const ClientCore& core, const std::vector<TablePull>& pulls, SectionKind kind) {
   const std::vector<PullPart> parts = make_pull_parts(core.get_cluster_id(), pulls, kind);
-  return plan_pull(*core.get_range_index(), parts, {core.get_options().bfloat16, select_pool(core, parts)});
+  PullPlan plan = plan_pull(*core.get_range_index(), parts, {core.get_options().bfloat16, select_pool(core, parts)});
+  core.get_recorder().record_pull(parts, TimePoint::clock::now());
+  return plan;
 }
 
 Call start_pull(ClientCore& core, const std::vector<TablePull>& pulls, SectionKind kind, const Deadline& deadline,
@@ -101,6 +103,7 @@ PreparedPush prepare_push(const ClientCore& core, const std::vector<TablePush>& 
                                              {.rounds_gradients = core.get_options().bfloat16,
                                               .pool = select_pool(core, parts),
                                               .fingerprint = &*call->fingerprint});
+  core.get_recorder().record_push(parts, TimePoint::clock::now());
   for (const Buffer& fragment : fragments) call->byte_count += fragment.size() + kRequestOverheadBytes;
   return {call, std::move(fragments)};
 }
@@ -391,6 +394,8 @@ uint64_t Client::get_last_step() const { return core_->get_last_step(); }
 void Client::set_min_default_step(uint64_t step) { core_->set_min_default_step(step); }
 
 void Client::forget_timed_out_pushes() { core_->forget_timed_out_pushes(); }
+
+void Client::report_metrics(const std::map<std::string, double>& values) { core_->report_metrics(values); }
 
 uint64_t Client::get_worker_hash() const { return to_underlying(core_->get_worker()); }
 

@@ -52,11 +52,12 @@ std::shared_ptr<ClientCore> ClientCore::connect(const ClusterFile& cluster, Clie
                                        .merge_pushes = options.merge_pushes,
                                        .group_ranges = options.group_ranges,
                                        .shared_client_count = kSharedClientCount,
-                                       .sends_reports = true,
+                                       .recorder = std::make_shared<TrainingRecorder>(),
                                        .stops_at_failed_push = options.max_pending_steps > 0};
   std::shared_ptr<ClientCore> core(new ClientCore(std::move(options)), [](const ClientCore* core) {
     if (!core->io_thread_.is_inherited()) delete core;
   });
+  core->recorder_ = session_options.recorder;
   if (core->options_.ranks_per_session > 1) core->segments_ = std::make_shared<SegmentPool>();
 
   const Deadline deadline = core->begin_blocking_call({});
@@ -278,6 +279,12 @@ ClientCore::Lock ClientCore::lock_state() const {
     throw_error(StatusCode::kClosed, "the client belongs to the parent process: connect again after fork()");
   }
   return Lock(mutex_);
+}
+
+void ClientCore::report_metrics(const std::map<std::string, double>& values) {
+  const Lock lock = lock_state();
+  if (close_call_) throw_error(StatusCode::kClosed, "the client is closed");
+  recorder_->record_metrics(values);
 }
 
 void ClientCore::check_may_block() const {

@@ -44,12 +44,14 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
   [[nodiscard]] std::shared_ptr<const RangeIndex> get_range_index() const;
   /// Returns the shared memory of a rank, and null unless the session is shared.
   [[nodiscard]] SegmentPool* get_segments() const;
+  [[nodiscard]] TrainingRecorder& get_recorder() const { return *recorder_; }
   [[nodiscard]] uint64_t get_last_step() const;
   [[nodiscard]] ClientCounters get_counters() const;
   [[nodiscard]] bool is_ready(const Call& call) const;
 
   void set_min_default_step(uint64_t step);
   void forget_timed_out_pushes();
+  void report_metrics(const std::map<std::string, double>& values);
 
   [[nodiscard]] Deadline make_deadline(Timeout timeout) const;
   /// Like make_deadline(), but throws on the I/O thread, before the caller has submitted anything. With
@@ -109,11 +111,12 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
 
   const ClientOptions options_;
   const EventLoopThread& io_thread_;
-  ClusterId cluster_id_{};                   // Constant after connect().
-  WorkerId worker_{};                        // Constant after connect().
-  std::shared_ptr<SegmentPool> segments_;    // Constant after connect().
-  std::unique_ptr<SessionBackend> session_;  // Used only by the I/O thread.
-  bool is_running_tasks_ = false;            // Likewise.
+  ClusterId cluster_id_{};                      // Constant after connect().
+  WorkerId worker_{};                           // Constant after connect().
+  std::shared_ptr<SegmentPool> segments_;       // Constant after connect().
+  std::shared_ptr<TrainingRecorder> recorder_;  // Constant after connect().
+  std::unique_ptr<SessionBackend> session_;     // Used only by the I/O thread.
+  bool is_running_tasks_ = false;               // Likewise.
 
   mutable std::mutex mutex_;  // Guards the members below.
   std::condition_variable state_changed_;

@@ -44,6 +44,7 @@ Status compare_specs(const TableSpec& existing, const TableSpec& requested) {
   compare_field("beta", left.beta, right.beta);
   compare_field("weight_decay", left.weight_decay, right.weight_decay);
   compare_field("weight_decay_mode", get_mode_name(left), get_mode_name(right));
+  compare_field("max_gradient_norm", left.max_gradient_norm, right.max_gradient_norm);
   const auto compare_policy_field = [&](std::string_view field, auto member) {
     compare_field(field, format_limit(existing.row_policy.*member), format_limit(requested.row_policy.*member));
   };

@@ -4,6 +4,7 @@
 #include <unistd.h>
 #include <boost/locale/encoding_utf.hpp>
 
+#include <cmath>
 #include <ctime>
 
 #include "os/resources.h"
@@ -39,7 +40,8 @@ void MetricWriter::add_sample(std::initializer_list<MetricLabel> labels, double 
     text_ +=
         fmt::format("{}{}=\"{}\"", &label == labels.begin() ? '{' : ',', label.name, escape_label_value(label.value));
   }
-  text_ += fmt::format("{} {}\n", std::empty(labels) ? "" : "}", value);
+  // Prometheus rejects a page with "-nan".
+  text_ += fmt::format("{} {}\n", std::empty(labels) ? "" : "}", std::isnan(value) ? NAN : value);
 }
 
 void MetricWriter::add_histogram(std::string_view name, std::string_view help, const LatencyHistogram& histogram) {

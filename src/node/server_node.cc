@@ -63,6 +63,8 @@ void ServerNode::handle_frame(ConnectionId connection, Buffer frame) {
   }
   const bool is_client = clients_.record_activity(connection);
   if (!is_client && get_frame_type(frame) == LinkPing::kType) return answer_ping(transport_, connection);
+  if (!is_client && get_frame_type(frame) == WorkerListRequest::kType)
+    return transport_.send_frame(connection, encode_message(WorkerListResponse{clients_.list_latest_reports()}));
   if (!is_client && service_ != nullptr && service_->try_handle_frame(connection, frame)) return;
   if (!is_client && options_.answer_restore_call) {
     if (Buffer response = options_.answer_restore_call(frame, map_); !response.empty())
@@ -142,7 +144,7 @@ Status ServerNode::handle_client_frame(ConnectionId connection, Buffer frame) {
     answer_client_map_request(connection, *request);
   } else if (auto notice = decode_message<CommitNotice>(frame)) {
     if (!gateway_.try_pass_commit(*notice)) replicas_.route_commit(*std::move(notice));
-  } else if (auto report = decode_message<WorkerReport>(frame); report && report->latencies.is_valid()) {
+  } else if (auto report = decode_message<WorkerReport>(frame); report && report->is_valid()) {
     clients_.record_report(connection, *std::move(report));
   } else if (decode_message<ClientHeartbeat>(frame)) {
     clients_.announce_activity(connection);

@@ -46,9 +46,9 @@ static void from_json(const nlohmann::json& json, RowPolicy& policy) {
   if (json.contains("max_row_count")) policy.max_row_count = json["max_row_count"].get<uint64_t>();
 }
 
-// The exports of 0.3.0 and earlier lack weight_decay, weight_decay_mode and row_policy.
+// The exports of 0.3.0 and earlier lack row_policy and the fields from weight_decay.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Optimizer, kind, learning_rate, epsilon, initial_accumulator, beta1,
-                                                beta2, l1, l2, beta, weight_decay, weight_decay_mode)
+                                                beta2, l1, l2, beta, weight_decay, weight_decay_mode, max_gradient_norm)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Initializer, kind, offset, scale, seed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TableSpec, name, dim, optimizer, initializer, tensor_shape, row_policy)
 

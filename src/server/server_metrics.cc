@@ -4,12 +4,11 @@
 #include <map>
 
 #include "metrics/metric_writer.h"
+#include "server/worker_metrics.h"
 
 namespace chainps {
 namespace {
 
-/// Bounds the series of one page. A worker reports to only one server, so a cluster of 64 lists 64,000 workers.
-constexpr size_t kMaxListedWorkerCount = 1000;
 constexpr size_t kMaxTableCountPerIteration = 16384;
 
 template <class Value>
@@ -62,30 +61,10 @@ void add_discard_metrics(MetricWriter& writer, const std::vector<ServerThreadSam
 }
 
 void add_latency_metrics(MetricWriter& writer, const std::vector<ServerThreadSample>& threads) {
-  const CallLatencies calls = sum_threads(threads, &ServerThreadSample::call_latencies);
-  writer.add_histogram("chainps_worker_push_seconds", "Pushes of the workers that report here.", calls.pushes);
-  writer.add_histogram("chainps_worker_pull_seconds", "Pulls of the workers that report here.", calls.pulls);
   writer.add_histogram("chainps_server_loop_delay_seconds", "Lateness of the threads' heartbeat timers.",
                        sum_threads(threads, &ServerThreadSample::loop_delays));
   writer.add_histogram("chainps_server_disk_operation_seconds", "Syncs and reads in the data directory.",
                        sum_threads(threads, &ServerThreadSample::disk_latencies));
-}
-
-void add_worker_steps(MetricWriter& writer, const std::vector<ServerThreadSample>& threads) {
-  std::map<std::string, uint64_t> steps_by_name;  // A superseded process may still be connected under the same name.
-  for (const ServerThreadSample& thread : threads) {
-    for (const ReportedProgress& worker : thread.workers) {
-      uint64_t& step = steps_by_name[make_label_value(worker.name)];
-      step = std::max(step, worker.last_step);
-    }
-  }
-  std::multimap<uint64_t, std::string_view> slowest_workers;
-  for (const auto& [name, step] : steps_by_name) {
-    slowest_workers.emplace(step, name);
-    if (slowest_workers.size() > kMaxListedWorkerCount) slowest_workers.erase(std::prev(slowest_workers.end()));
-  }
-  writer.start_metric("chainps_worker_last_step", "Of each connected, named worker that reports here.");
-  for (const auto& [step, name] : slowest_workers) writer.add_sample({{"worker", name}}, step);
 }
 
 }  // namespace
@@ -93,8 +72,8 @@ void add_worker_steps(MetricWriter& writer, const std::vector<ServerThreadSample
 ServerThreadSample start_thread_sample(const ServerNode& node) {
   return {.heartbeat = node.build_heartbeat(),
           .clients = node.get_clients().get_counters(),
-          .call_latencies = node.get_clients().get_reported_latencies(),
-          .workers = node.get_clients().list_worker_progress(),
+          .report_totals = node.get_clients().get_report_totals(),
+          .workers = node.get_clients().list_latest_reports(),
           .loop_delays = node.get_loop_delays(),
           .disk_latencies = node.get_disk_latencies()};
 }
@@ -146,7 +125,7 @@ std::string format_server_metrics(const std::vector<ServerThreadSample>& threads
   add_content_metrics(writer, threads);
   add_discard_metrics(writer, threads);
   add_latency_metrics(writer, threads);
-  add_worker_steps(writer, threads);
+  add_worker_metrics(writer, threads);
 
   const auto add_thread_metric = [&](std::string_view name, std::string_view help,
                                      uint64_t ServedClientCounters::* field) {

@@ -24,8 +24,8 @@ struct TableSample {
 struct ServerThreadSample {
   ServerHeartbeat heartbeat;
   ServedClientCounters clients;
-  CallLatencies call_latencies;
-  std::vector<ReportedProgress> workers;
+  ReportTotals report_totals;
+  std::vector<ReceivedReport> workers;
   LatencyHistogram loop_delays;
   LatencyHistogram disk_latencies;
   uint64_t retained_bytes = 0;

@@ -200,7 +200,7 @@ void Session::open_pipeline(CallId call, const OpenSessionResponse& response) {
                                                    .handle_failure = [this](const Status& status) { stop(status); }});
   // A new owner number must reach every range before a higher one closes, which leaves no time to find a cut again.
   if (previous_router) router_->get_routes().copy_silent_peers(previous_router->get_routes());
-  if (options_.sends_reports) reporter_.emplace(*router_, options_.worker_name);
+  if (options_.recorder) reporter_.emplace(*router_, options_.worker_name, *options_.recorder);
   pipeline_ =
       std::make_unique<PushPipeline>(*router_, worker_, response.owner, options_.atomicity,
                                      [this, call](const Status& status) { handle_pipeline_state(call, status); });

@@ -22,9 +22,9 @@ struct SessionOptions {
   bool bfloat16 = false;
   bool merge_pushes = false;
   bool group_ranges = true;
-  uint64_t shared_client_count = 0;   // See RouterOptions.
-  bool sends_reports = false;         // For the servers' metrics. See WorkerReporter.
-  bool stops_at_failed_push = false;  // See PushPipeline::stop_at_failed_push().
+  uint64_t shared_client_count = 0;                 // See RouterOptions.
+  std::shared_ptr<TrainingRecorder> recorder = {};  // Null: the worker sends no reports. See WorkerReporter.
+  bool stops_at_failed_push = false;                // See PushPipeline::stop_at_failed_push().
 };
 
 enum class CallId : uint64_t {};
@@ -133,7 +133,7 @@ class Session {
   ManagerCaller managers_;
   std::unique_ptr<Router> router_;
   std::unique_ptr<PushPipeline> pipeline_;
-  std::optional<WorkerReporter> reporter_;  // Set if `sends_reports`.
+  std::optional<WorkerReporter> reporter_;  // Set with `recorder`.
   std::map<CallId, Call> calls_;
   std::map<std::string, TableRecord> unfinished_drops_;  // By name. A drop stays here if its call is cancelled.
   uint64_t last_call_id_ = 0;

@@ -8,8 +8,11 @@ namespace {
 constexpr Duration kReportInterval = 2s;
 }  // namespace
 
-WorkerReporter::WorkerReporter(Router& router, std::string_view worker_name)
-    : router_(router), report_{{std::string(worker_name.substr(0, kMaxReportedNameBytes))}} {}
+WorkerReporter::WorkerReporter(Router& router, std::string_view worker_name, TrainingRecorder& recorder)
+    : router_(router),
+      recorder_(recorder),
+      report_{{std::string(worker_name.substr(0, kMaxReportedNameBytes))}},
+      interval_start_time_(router.get_transport().get_time()) {}
 
 void WorkerReporter::measure_push(Completion& completion) {
   completion = measure_call(report_.latencies.pushes, std::move(completion));
@@ -37,10 +40,13 @@ void WorkerReporter::send_report() {
     if (connections.empty()) return;
     connection_ = connections[to_underlying(routes.get_hello().client) % connections.size()];
   }
+  const TimePoint now = router_.get_transport().get_time();
+  report_.interval = std::max<Duration>(now - std::exchange(interval_start_time_, now), 1ms);
+  report_.statistics = recorder_.take_statistics();
   report_.progress.last_step = router_.get_commit().step;
   router_.get_transport().send_frame(connection_, encode_message(report_));
   report_.latencies = {};
-  next_report_time_ = router_.get_transport().get_time() + kReportInterval;
+  next_report_time_ = now + kReportInterval;
 }
 
 }  // namespace chainps

@@ -4,7 +4,7 @@
 
 #include "session/range_call.h"
 #include "session/router.h"
-#include "wire/worker_report.h"
+#include "session/training_recorder.h"
 
 namespace chainps {
 
@@ -13,7 +13,7 @@ namespace chainps {
 /// no wake-up. See journal/diagnostics.md.
 class WorkerReporter {
  public:
-  WorkerReporter(Router& router, std::string_view worker_name);
+  WorkerReporter(Router& router, std::string_view worker_name, TrainingRecorder& recorder);
 
   // Each starts to time a call, and wraps its `completion` to end the measurement.
   void measure_push(Completion& completion);
@@ -25,8 +25,10 @@ class WorkerReporter {
   Completion measure_call(LatencyHistogram& histogram, Completion completion);
 
   Router& router_;
+  TrainingRecorder& recorder_;
   WorkerReport report_;
   ConnectionId connection_{};  // Kept while it is open, so that only one server exports the worker's step.
+  TimePoint interval_start_time_;
   TimePoint next_report_time_;
 };
 

@@ -111,7 +111,9 @@ std::vector<Buffer> build_merged_push(const RangeIndex& ranges, const RankCalls&
   }
   copies.reset();
   try {
-    return build_push(ranges, parts, {.rounds_gradients = options.bfloat16, .pool = pool});
+    std::vector<Buffer> fragments = build_push(ranges, parts, {.rounds_gradients = options.bfloat16, .pool = pool});
+    if (options.recorder != nullptr) options.recorder->record_push(parts, TimePoint::clock::now());
+    return fragments;
   } catch (const Error& error) {
     throw_error(error.get_status().code, "{}{}", error.get_status().message, describe_invalid_ranks(calls));
   }
@@ -133,6 +135,7 @@ MergedPull::MergedPull(RankCalls calls, const MergeOptions& options)
     parts_.push_back({&first.part->table, concatenate_shares(shares, &SharedRows::ids, buffers_, id_copies), output,
                       first.part->kind});
   }
+  if (options.recorder != nullptr) options.recorder->record_pull(parts_, TimePoint::clock::now());
 }
 
 void MergedPull::copy_rows_to_ranks() const {

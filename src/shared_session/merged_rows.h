@@ -5,6 +5,7 @@
 
 #include "session/pull_call.h"
 #include "session/push_builder.h"
+#include "session/training_recorder.h"
 #include "shared_session/messages.h"
 #include "shared_session/segment.h"
 
@@ -23,6 +24,7 @@ using RankCalls = std::vector<std::shared_ptr<RankCall>>;
 struct MergeOptions {
   bool bfloat16 = false;       // See ClientOptions::bfloat16.
   ThreadPool* pool = nullptr;  // For large calls.
+  TrainingRecorder* recorder = nullptr;
 };
 
 /// Returns the fragments of one push with the rows of all `calls`. The gradients of an id are summed in the order of

@@ -37,7 +37,7 @@ void check_equal_steps(const RankCalls& pushes) {
 SessionHost::SessionHost(const HostThreads& threads, const SessionOptions& options, const RankHello& own_hello,
                          Completion handle_failure)
     : worker_name_(options.worker_name),
-      merge_options_{own_hello.bfloat16, threads.pool},
+      merge_options_{own_hello.bfloat16, threads.pool, options.recorder.get()},
       stops_at_failed_push_(options.stops_at_failed_push),
       handle_failure_(std::move(handle_failure)),
       ranks_(own_hello.rank_count),
