@@ -43,6 +43,7 @@ chainps_add_module(queue chainps_client)
 chainps_add_module(storage chainps_net)
 chainps_add_module(checkpoint_tools chainps_checkpoint chainps_client chainps_storage)
 chainps_add_module(safetensors chainps_checkpoint_tools)
+chainps_add_module(serving chainps_safetensors)
 chainps_add_module(server chainps_checkpoint_tools chainps_metrics)
 chainps_add_module(manager chainps_etcd chainps_membership chainps_checkpoint_tools chainps_metrics)
 chainps_add_module(launcher chainps_manager)
@@ -57,7 +58,7 @@ set_source_files_properties(${version_source} PROPERTIES SKIP_UNITY_BUILD_INCLUS
 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
 add_executable(chainps ${cli_sources} ${version_source})
-target_link_libraries(chainps PRIVATE chainps_bench chainps_run chainps_queue chainps_safetensors chainps_server chainps_cli11)
+target_link_libraries(chainps PRIVATE chainps_bench chainps_run chainps_queue chainps_serving chainps_server chainps_cli11)
 chainps_link_portably(chainps)
 chainps_use_precompiled_headers(chainps chainps_common_headers)
 

@@ -14,7 +14,7 @@ endif()
 
 pybind11_add_module(chainps_python MODULE NO_EXTRAS EXCLUDE_FROM_ALL native/module.cc)
 set_target_properties(chainps_python PROPERTIES OUTPUT_NAME _native)
-target_link_libraries(chainps_python PRIVATE chainps_queue chainps_client chainps_rows)
+target_link_libraries(chainps_python PRIVATE chainps_queue chainps_serving)
 target_compile_definitions(chainps_python PRIVATE CHAINPS_VERSION="${PROJECT_VERSION}")
 chainps_link_portably(chainps_python)
 target_link_options(chainps_python PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/native/exports.map)

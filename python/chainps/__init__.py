@@ -26,6 +26,7 @@ from chainps.local_cluster import LocalCluster
 from chainps.optimizers import SGD, Adagrad, Adam, Ftrl, Optimizer, RowWiseAdagrad
 from chainps.queue import Queue, QueueBatches, QueueProgress, ShardProgress
 from chainps.row_policy import RowPolicy
+from chainps.snapshot import Snapshot, open_checkpoint, open_export
 from chainps.table import Table
 
 __version__ = _native.VERSION
@@ -59,6 +60,7 @@ __all__ = [
     "RowPolicy",
     "RowWiseAdagrad",
     "ShardProgress",
+    "Snapshot",
     "SupersededError",
     "Table",
     "TimeoutError",
@@ -68,4 +70,6 @@ __all__ = [
     "WrongClusterError",
     "Zeros",
     "connect",
+    "open_checkpoint",
+    "open_export",
 ]

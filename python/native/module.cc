@@ -18,6 +18,7 @@
 #include "os/resources.h"
 #include "rows/row_initializer.h"
 #include "shard_queue.h"
+#include "snapshot.h"
 
 namespace chainps {
 namespace {
@@ -391,4 +392,5 @@ PYBIND11_MODULE(_native, module) {
   chainps::bind_tables(module);
   chainps::bind_client(module);
   chainps::bind_shard_queue(module);
+  chainps::bind_snapshot(module);
 }

@@ -11,7 +11,6 @@
 #include "manager/restore.h"
 #include "os/unix_time.h"
 #include "queue/queue_store.h"
-#include "safetensors/export.h"
 
 namespace chainps {
 namespace {
@@ -147,16 +146,6 @@ void add_rollback_command(CLI::App& app) {
   command.add_flag("--skip-data", *skips_data, "Keep the queues' positions, so the undone batches are not repeated");
 }
 
-void add_export_command(CLI::App& app) {
-  const auto paths = std::make_shared<CheckpointPaths>();
-  CLI::App& command = *app.add_subcommand("export", "Convert a checkpoint to a safetensors file");
-  add_checkpoint_argument(command, paths->input);
-  add_output_option(command, paths->output, "for model.safetensors");
-  command.callback([paths] {
-    fmt::print("Exported {}\n", export_checkpoint(CheckpointDirectory(paths->input), paths->output).native());
-  });
-}
-
 }  // namespace
 
 void add_checkpoint_commands(CLI::App& app) {
@@ -164,7 +153,6 @@ void add_checkpoint_commands(CLI::App& app) {
   add_gather_command(app);
   add_restore_command(app);
   add_rollback_command(app);
-  add_export_command(app);
 }
 
 }  // namespace chainps

@@ -21,6 +21,7 @@ void add_forget_workers_command(CLI::App& app);
 void add_checkpoint_commands(CLI::App& app);
 void add_catalog_command(CLI::App& app);
 void add_queue_command(CLI::App& app);
+void add_export_commands(CLI::App& app);
 void add_import_command(CLI::App& app);
 void add_table_commands(CLI::App& app);
 void add_bench_command(CLI::App& app);

@@ -69,6 +69,7 @@ int run_command_line(int argc, char** argv) {
   add_checkpoint_commands(app);
   add_catalog_command(app);
   add_queue_command(app);
+  add_export_commands(app);
   add_import_command(app);
   add_table_commands(app);
   add_bench_command(app);

@@ -1,188 +1,233 @@
 #include "safetensors/export.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <cmath>
-#include <cstring>
+#include <mutex>
 
+#include "base/check.h"
 #include "base/error.h"
+#include "base/time.h"
 #include "rows/row_initializer.h"
-#include "safetensors/header.h"
-#include "wire/row_records.h"
+#include "safetensors/export_files.h"
 
 namespace chainps {
 namespace {
 
-/// The tables of python/chainps/torch/job_store.py refer to the workers' steps, which an export does not have.
-bool is_exported(const TableSpec& spec) {
-  return !spec.name.starts_with("chainps.job/") && !spec.name.starts_with("chainps.queue") &&
-         !spec.name.starts_with("chainps.averaged/");
-}
-
-void read_all_rows(const CheckpointDirectory& checkpoint, const RecordSink& sink) {
-  for (size_t index = 0; index < checkpoint.get_manifest().ranges.size(); ++index)
-    checkpoint.open_range(index).read_rows(sink);
-}
-
-SafetensorsHeader plan_export(const CheckpointDirectory& checkpoint) {
-  std::map<TableId, uint64_t> row_counts;
-  read_all_rows(checkpoint, [&](const TableRecord& table, std::span<const std::byte> records) {
-    row_counts[table.id] += records.size() / get_record_bytes(table.spec);
-  });
-  SafetensorsHeader header;
-  uint64_t offset = 0;
-  const auto add_tensor = [&](const std::string& key, const char* dtype, size_t element_bytes,
-                              const std::vector<uint64_t>& shape) {
-    const uint64_t end = offset + count_tensor_bytes(shape, element_bytes);
-    const TensorEntry tensor{dtype, shape, {std::exchange(offset, end), end}};
-    if (key == kMetadataKey || !header.tensors.emplace(key, tensor).second) {
-      throw_error(StatusCode::kConflict, "the tensor key {:?} is reserved, or is needed by two tables", key);
-    }
-  };
-  // The integers come first, so that every tensor is aligned.
-  for (const auto& [id, spec, earlier_settings] : checkpoint.get_manifest().tables) {
-    if (is_exported(spec) && spec.tensor_shape.empty())
-      add_tensor(spec.name + kIdsSuffix, "I64", sizeof(int64_t), {row_counts[id]});
-    if (is_exported(spec) && is_integer_tensor(spec))
-      add_tensor(spec.name, "I64", sizeof(int64_t), {spec.tensor_shape.begin(), spec.tensor_shape.end() - 1});
-  }
-  for (const auto& [id, spec, earlier_settings] : checkpoint.get_manifest().tables) {
-    if (!is_exported(spec)) continue;
-    if (spec.tensor_shape.empty()) {
-      add_tensor(spec.name + kValuesSuffix, "F32", sizeof(float), {row_counts[id], spec.dim});
-    } else if (!is_integer_tensor(spec)) {
-      add_tensor(spec.name, "F32", sizeof(float), spec.tensor_shape);
-    }
-    header.tables.push_back(spec);
-  }
-  return header;
-}
-
-std::vector<uint16_t> convert_to_words(std::span<const std::byte> values) {
-  std::vector<uint16_t> words(values.size() / sizeof(float));
-  for (size_t index = 0; index < words.size(); ++index) {
-    float value = 0;
-    std::memcpy(&value, &values[index * sizeof(float)], sizeof(float));
-    words[index] = static_cast<uint16_t>(std::fmin(std::fmax(value, 0.0F), float{UINT16_MAX}));
-  }
-  return words;
-}
-
-/// Merges consecutive writes.
-class WriteBuffer {
+/// Collects consecutive bytes of one tensor.
+class TensorWriter {
  public:
-  WriteBuffer(const FileDescriptor& file, const std::filesystem::path& path) : file_(file), path_(path) {}
+  TensorWriter(const ExportFiles& files, const std::vector<ExportLayout::Extent>& tensor, size_t buffer_bytes)
+      : files_(files), tensor_(tensor), buffer_bytes_(buffer_bytes) {}
 
-  void write_bytes(uint64_t offset, std::span<const std::byte> bytes) {
-    if (offset != offset_ + bytes_.size() || bytes_.size() >= kMiB) {
+  /// Returns the storage for the tensor's bytes from `offset` on.
+  std::byte* reserve_bytes(uint64_t offset, size_t byte_count) {
+    if (offset != offset_ + used_bytes_ || used_bytes_ + byte_count > buffer_.size()) {
       flush_bytes();
       offset_ = offset;
+      if (byte_count > buffer_.size()) buffer_ = Buffer::allocate(std::max(byte_count, buffer_bytes_));
     }
-    bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
+    return buffer_.data() + std::exchange(used_bytes_, used_bytes_ + byte_count);
+  }
+
+  template <class Element>
+  void write_element(uint64_t index, Element element) {
+    std::memcpy(reserve_bytes(index * sizeof(element), sizeof(element)), &element, sizeof(element));
+  }
+
+  void flush_bytes() { files_.write_bytes(tensor_, offset_, buffer_.get_bytes().first(std::exchange(used_bytes_, 0))); }
+
+ private:
+  const ExportFiles& files_;
+  const std::vector<ExportLayout::Extent>& tensor_;
+  size_t buffer_bytes_;
+  Buffer buffer_;
+  uint64_t offset_ = 0;
+  size_t used_bytes_ = 0;
+};
+
+/// One thread's writers of the tensors of one table.
+class TableWriter {
+ public:
+  TableWriter(const ExportFiles& files, const ExportLayout& layout, const TensorGroup& group)
+      : spec_(group.table->spec), group_(group), type_(find_value_type(group.columns.back().dtype)) {
+    for (const TensorGroup::Column& column : group.columns) {
+      writers_.emplace_back(files, layout.get_extents(column.key), &column == &group.columns.back() ? kMiB : 64 * kKiB);
+    }
+  }
+
+  /// `row_index` counts the rows of the table in the export.
+  void write_row(uint64_t row_index, uint64_t id, std::span<const float> values) {
+    if (!group_.row_count) return write_block(id, values);
+    CHAINPS_CHECK(type_.has_value());
+    const size_t row_bytes = values.size() * group_.columns.back().element_bytes;
+    const auto scale = encode_row(*type_, values, writers_.back().reserve_bytes(row_index * row_bytes, row_bytes));
+    if (!scale) {
+      throw_error(StatusCode::kInvalidArgument, "row {} of table {:?} is too large for float16; use --dtype bfloat16",
+                  id, spec_.name);
+    }
+    writers_.front().write_element(row_index, id);
+    if (type_ == ValueType::kInt8) writers_[1].write_element(row_index, *scale);
   }
 
   void flush_bytes() {
-    write_file_range(file_, path_, offset_, bytes_);
-    bytes_.clear();
+    for (TensorWriter& writer : writers_) writer.flush_bytes();
   }
 
  private:
-  const FileDescriptor& file_;
-  const std::filesystem::path& path_;
-  uint64_t offset_ = 0;
-  std::vector<std::byte> bytes_;
+  void write_block(uint64_t id, std::span<const float> block) {
+    const uint64_t element_count = count_tensor_bytes(spec_.tensor_shape, 1);
+    if (id > (element_count - 1) / block.size()) return;
+    const uint64_t first_index = id * block.size();
+    block = block.first(std::min(block.size(), element_count - first_index));
+    if (type_) {
+      encode_row(*type_, block, writers_.front().reserve_bytes(first_index * sizeof(float), block.size_bytes()));
+      return;
+    }
+    for (size_t index = 0; index < block.size(); ++index) {
+      const auto word = static_cast<uint16_t>(std::fmin(std::fmax(block[index], 0.0F), float{UINT16_MAX}));
+      writers_.front().write_element(first_index + index, word);
+    }
+  }
+
+  const TableSpec& spec_;
+  const TensorGroup& group_;
+  std::optional<ValueType> type_;  // nullopt for an integer tensor.
+  std::vector<TensorWriter> writers_;
 };
 
-class ExportWriter {
+/// Reads each range twice: the first pass counts its rows, which gives it its own part of each tensor to write.
+class Exporter {
  public:
-  ExportWriter(std::filesystem::path path, SafetensorsHeader header)
-      : path_(std::move(path)),
-        file_(open_file(path_, O_WRONLY | O_CREAT | O_EXCL, kPrivateFileMode)),
-        header_(std::move(header)) {}
-
-  void write_checkpoint(const CheckpointDirectory& checkpoint) {
-    const std::string prefix = header_.encode();
-    write_file_range(file_, path_, 0, std::as_bytes(std::span(prefix)));
-    data_offset_ = prefix.size();
-    for (const TableSpec& spec : header_.tables) {
-      if (!spec.tensor_shape.empty()) write_initial_blocks(spec);
+  Exporter(const CheckpointDirectory& checkpoint, const std::string& output_location, const ExportOptions& options)
+      : checkpoint_(checkpoint), manifest_(checkpoint.get_manifest()), options_(options), files_(output_location) {
+    for (const TableRecord& table : manifest_.tables) {
+      if (!options.selection.contains_table(table.spec)) continue;
+      group_indexes_[table.id] = groups_.size();
+      groups_.push_back(define_group(table));
     }
-    read_all_rows(checkpoint, [this](const TableRecord& table, std::span<const std::byte> records) {
-      if (is_exported(table.spec)) write_records(table.spec, records);
-    });
-    ids_.flush_bytes();
-    values_.flush_bytes();
-    if (fsync(file_.get()) != 0) throw_errno("cannot sync {}", path_.native());
+    row_indexes_.assign(manifest_.ranges.size(), std::vector<uint64_t>(groups_.size()));
+  }
+
+  ExportSummary run_export() {
+    const ExportOrigin origin{.checkpoint = manifest_.id, .unix_time_s = manifest_.unix_time_s};
+    std::ignore = ExportLayout(groups_, origin, options_.max_shard_bytes);  // Refuses bad options before any read.
+    ExportSummary summary;
+    run_pass("Verified", [this](size_t range_index) { count_rows(range_index); });
+    for (size_t index = 0; index < groups_.size(); ++index) {
+      uint64_t row_count = 0;
+      for (std::vector<uint64_t>& range : row_indexes_) row_count += std::exchange(range[index], row_count);
+      if (groups_[index].row_count) groups_[index].row_count = row_count;
+      summary.row_count += row_count;
+    }
+    const ExportLayout layout(groups_, origin, options_.max_shard_bytes);
+    files_.create_files(layout);
+    for (const TensorGroup& group : groups_) {
+      if (!group.row_count) write_initial_blocks(layout, group);
+      for (const TensorGroup::Column& column : group.columns) {
+        summary.byte_count += group.row_count.value_or(1) * column.get_row_bytes();
+      }
+    }
+    run_pass("Converted", [&](size_t range_index) { write_range(layout, range_index); });
+    summary.path = files_.publish_files();
+    return summary;
   }
 
  private:
-  void write_records(const TableSpec& spec, std::span<const std::byte> records) {
-    const auto get_values = [&](auto record) { return record.subspan(sizeof(uint64_t), spec.dim * sizeof(float)); };
-    if (!spec.tensor_shape.empty()) {
-      return for_each_record(get_record_bytes(spec), records,
-                             [&](uint64_t id, auto record) { write_block(spec, id, get_values(record)); });
+  /// The values are the last column.
+  [[nodiscard]] TensorGroup define_group(const TableRecord& table) const {
+    const TableSpec& spec = table.spec;
+    if (is_integer_tensor(spec)) {
+      return {{{spec.name, "I64", sizeof(int64_t), {spec.tensor_shape.begin(), spec.tensor_shape.end() - 1}}},
+              std::nullopt,
+              &table};
     }
-    // A sparse tensor's first offset advances as its rows are appended.
-    uint64_t& ids_offset = header_.tensors.at(spec.name + kIdsSuffix).data_offsets.first;
-    uint64_t& values_offset = header_.tensors.at(spec.name + kValuesSuffix).data_offsets.first;
-    for_each_record(get_record_bytes(spec), records, [&](uint64_t id, auto record) {
-      ids_.write_bytes(data_offset_ + ids_offset, record.first(sizeof(id)));
-      values_.write_bytes(data_offset_ + values_offset, get_values(record));
-      ids_offset += sizeof(id);
-      values_offset += get_values(record).size();
+    if (!spec.tensor_shape.empty())
+      return {{{spec.name, "F32", sizeof(float), spec.tensor_shape}}, std::nullopt, &table};
+    const ValueType type = is_system_table(spec.name) ? ValueType::kFloat32 : options_.value_type;
+    TensorGroup group{{{spec.name + kIdsSuffix, "I64", sizeof(int64_t)}}, 0, &table};
+    if (type == ValueType::kInt8) group.columns.push_back({spec.name + kScalesSuffix, "F32", sizeof(float)});
+    group.columns.push_back(
+        {spec.name + kValuesSuffix, std::string(get_dtype(type)), get_element_bytes(type), {spec.dim}});
+    return group;
+  }
+
+  void run_pass(std::string_view verb, const std::function<void(size_t range_index)>& process_range) {
+    size_t finished_count = 0;
+    std::mutex mutex;
+    checkpoint_.process_ranges([&](const auto& take_index) {
+      while (const auto range_index = take_index()) {
+        process_range(*range_index);
+        const std::scoped_lock lock(mutex);
+        ++finished_count;
+        const auto now = std::chrono::steady_clock::now();
+        if (!options_.report_progress || now < report_time_ + 1s) continue;
+        report_time_ = now;
+        options_.report_progress(fmt::format("{} {} of {} ranges.", verb, finished_count, manifest_.ranges.size()));
+      }
+    });
+  }
+
+  /// Calls `visitor(group_index, records)` for the selected tables.
+  void read_range(size_t range_index, const std::function<void(size_t, std::span<const std::byte>)>& visitor) const {
+    checkpoint_.open_range(range_index).read_rows([&](const TableRecord& table, std::span<const std::byte> records) {
+      if (options_.stop_token.stop_requested()) throw_error(StatusCode::kCancelled, "the process is stopping");
+      if (const auto entry = group_indexes_.find(table.id); entry != group_indexes_.end()) {
+        visitor(entry->second, records);
+      }
+    });
+  }
+
+  void count_rows(size_t range_index) {
+    read_range(range_index, [&](size_t group_index, std::span<const std::byte> records) {
+      row_indexes_[range_index][group_index] += records.size() / get_record_bytes(groups_[group_index].table->spec);
     });
   }
 
   /// A block that was never pushed to has no row.
-  void write_initial_blocks(const TableSpec& spec) {
+  void write_initial_blocks(const ExportLayout& layout, const TensorGroup& group) const {
+    const TableSpec& spec = group.table->spec;
     const RowInitializer initializer(spec);
+    TableWriter writer(files_, layout, group);
     std::vector<float> block(spec.dim);
     for (uint64_t id = 0; id * spec.dim < count_tensor_bytes(spec.tensor_shape, 1); ++id) {
       initializer.fill_values(id, block.data());
-      write_block(spec, id, std::as_bytes(std::span(block)));
+      writer.write_row(id, id, block);
     }
+    writer.flush_bytes();
   }
 
-  void write_block(const TableSpec& spec, uint64_t id, std::span<const std::byte> block) {
-    std::vector<uint16_t> words;
-    if (is_integer_tensor(spec)) {
-      words = convert_to_words(block);
-      block = std::as_bytes(std::span(words));
-    }
-    const auto [begin, end] = header_.tensors.at(spec.name).data_offsets;
-    if (id > (end - begin) / block.size()) return;
-    const uint64_t offset = begin + id * block.size();
-    values_.write_bytes(data_offset_ + offset, block.first(std::min(block.size(), end - offset)));
+  void write_range(const ExportLayout& layout, size_t range_index) {
+    std::optional<TableWriter> writer;
+    size_t writer_group_index = 0;
+    read_range(range_index, [&](size_t group_index, std::span<const std::byte> records) {
+      if (!writer || writer_group_index != group_index) {
+        if (writer) writer->flush_bytes();
+        writer.emplace(files_, layout, groups_[writer_group_index = group_index]);
+      }
+      const TableSpec& spec = groups_[group_index].table->spec;
+      uint64_t& row_index = row_indexes_[range_index][group_index];
+      for_each_record(get_record_bytes(spec), records, [&](uint64_t id, std::span<const std::byte> record) {
+        writer->write_row(row_index++, id, {reinterpret_cast<const float*>(record.data() + sizeof(id)), spec.dim});
+      });
+    });
+    if (writer) writer->flush_bytes();
   }
 
-  std::filesystem::path path_;
-  FileDescriptor file_;
-  SafetensorsHeader header_;
-  uint64_t data_offset_ = 0;
-  WriteBuffer ids_{file_, path_};
-  WriteBuffer values_{file_, path_};
+  const CheckpointDirectory& checkpoint_;
+  const Manifest& manifest_;
+  const ExportOptions& options_;
+  ExportFiles files_;
+  std::vector<TensorGroup> groups_;
+  std::map<TableId, size_t> group_indexes_;
+  /// By range and group: at first the number of rows, and in the second pass the index of the next row.
+  std::vector<std::vector<uint64_t>> row_indexes_;
+  std::chrono::steady_clock::time_point report_time_ = std::chrono::steady_clock::now();
 };
 
 }  // namespace
 
-std::filesystem::path export_checkpoint(const CheckpointDirectory& checkpoint,
-                                        const std::filesystem::path& output_directory) {
-  std::filesystem::path path = output_directory / kModelFileName;
-  const std::filesystem::path temporary_path = path.native() + ".partial";
-  const FileDescriptor directory = lock_output_directory(
-      output_directory, [&](const std::string& name) { return name == temporary_path.filename(); });
-  std::filesystem::remove(temporary_path);
-  ExportWriter writer(temporary_path, plan_export(checkpoint));
-  try {
-    writer.write_checkpoint(checkpoint);
-  } catch (const Error&) {
-    std::filesystem::remove(temporary_path);
-    throw;
-  }
-  std::filesystem::rename(temporary_path, path);
-  if (fsync(directory.get()) != 0) throw_errno("cannot sync directory {}", output_directory.native());
-  return path;
+ExportSummary export_checkpoint(const CheckpointDirectory& checkpoint, const std::string& output_location,
+                                const ExportOptions& options) {
+  return Exporter(checkpoint, output_location, options).run_export();
 }
 
 }  // namespace chainps

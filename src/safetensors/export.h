@@ -1,12 +1,30 @@
 #pragma once
 
+#include <stop_token>
+
 #include "checkpoint_tools/directory.h"
+#include "safetensors/row_encoding.h"
+#include "safetensors/table_selection.h"
 
 namespace chainps {
 
-/// Writes the values of `checkpoint` to one safetensors file in `output_directory`, which must be new or empty, and
-/// returns its path. The file appears only when it is complete. Throws Error.
-std::filesystem::path export_checkpoint(const CheckpointDirectory& checkpoint,
-                                        const std::filesystem::path& output_directory);
+struct ExportOptions {
+  TableSelection selection;
+  ValueType value_type = ValueType::kFloat32;  // Of the sparse tables. Dense tensors and jobs are always exact.
+  uint64_t max_shard_bytes = UINT64_MAX;
+  std::function<void(const std::string& line)> report_progress;  // Is called at most once a second, on any thread.
+  std::stop_token stop_token;
+};
+
+struct ExportSummary {
+  std::string path;  // Of the only file, or of the index.
+  uint64_t row_count = 0;
+  uint64_t byte_count = 0;
+};
+
+/// Writes the values of `checkpoint` to safetensors files in `output_location`, which must be new or empty. The file
+/// that the result names appears last. Equal arguments give equal bytes. Throws Error.
+ExportSummary export_checkpoint(const CheckpointDirectory& checkpoint, const std::string& output_location,
+                                const ExportOptions& options);
 
 }  // namespace chainps

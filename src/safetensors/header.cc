@@ -11,6 +11,7 @@ namespace chainps {
 namespace {
 
 constexpr const char* kTablesKey = "chainps.tables";
+constexpr const char* kExportKey = "chainps.export";
 constexpr uint64_t kMaxHeaderBytes = 100'000'000;  // The format's limit.
 
 /// The tensors must cover the data exactly once. The format has no checksum, so only this reveals shifted data.
@@ -29,8 +30,13 @@ std::optional<std::string> find_layout_error(const SafetensorsHeader& header, ui
   return fmt::format("it has {} bytes of data, but its header declares {}", data_bytes, covered_bytes);
 }
 
+[[noreturn]] void reject_file(std::string_view path, std::string_view reason) {
+  throw_error(StatusCode::kInvalidArgument, "{} is not a valid safetensors file: {}", path, reason);
+}
+
 }  // namespace
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportOrigin, checkpoint, parent, unix_time_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TensorEntry, dtype, shape, data_offsets)
 
 static void to_json(nlohmann::json& json, const RowPolicy& policy) {
@@ -52,23 +58,29 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Optimizer, kind, learning_rate, 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Initializer, kind, offset, scale, seed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TableSpec, name, dim, optimizer, initializer, tensor_shape, row_policy)
 
-SafetensorsHeader SafetensorsHeader::read(const FileDescriptor& file, const std::filesystem::path& path,
-                                          uint64_t& data_offset) {
-  const auto reject_file = [&](std::string_view reason) {
-    throw_error(StatusCode::kInvalidArgument, "{} is not a valid safetensors file: {}", path.native(), reason);
-  };
-  const uint64_t file_bytes = std::filesystem::file_size(path);
-  const Buffer length = read_file_range(file, path, 0, sizeof(uint64_t));
+SafetensorsHeader SafetensorsHeader::read(const RandomAccessFile& file, uint64_t& data_offset) {
+  const uint64_t file_bytes = file.get_size();
+  const Buffer length = file.read_range(0, sizeof(uint64_t));
   if (length.size() < sizeof(uint64_t) ||
       get_header<uint64_t>(length) > std::min(kMaxHeaderBytes, file_bytes - length.size())) {
-    reject_file("the header's length is out of range");
+    reject_file(file.get_location(), "the header's length is out of range");
   }
-  const Buffer text = read_file_range(file, path, length.size(), get_header<uint64_t>(length));
+  const Buffer text = file.read_range(length.size(), get_header<uint64_t>(length));
   data_offset = length.size() + text.size();
+  return decode({reinterpret_cast<const char*>(text.data()), text.size()}, file_bytes - data_offset,
+                file.get_location());
+}
 
+SafetensorsHeader SafetensorsHeader::decode(std::string_view text, uint64_t data_bytes, std::string_view path) {
   SafetensorsHeader header;
   try {
-    auto document = nlohmann::json::parse(std::string_view(reinterpret_cast<const char*>(text.data()), text.size()));
+    auto document = nlohmann::json::parse(text);
+    if (const auto& entry = document[kMetadataKey][kExportKey]; !entry.is_null()) {
+      const auto fields = nlohmann::json::parse(entry.get<std::string>());
+      fields.at("origin").get_to(header.origin);
+      fields.at("table_ids").get_to(header.table_ids);
+      fields.at("part_counts").get_to(header.part_counts);
+    }
     if (const auto& tables = document[kMetadataKey][kTablesKey]; !tables.is_null()) {
       nlohmann::json::parse(tables.get<std::string>()).get_to(header.tables);
       header.is_export = true;
@@ -81,15 +93,17 @@ SafetensorsHeader SafetensorsHeader::read(const FileDescriptor& file, const std:
       if (key.is_string() && header.tensors.contains(key.get<std::string>())) header.aliases[name] = key;
     }
   } catch (const nlohmann::json::exception& error) {
-    reject_file(error.what());
+    reject_file(path, error.what());
   }
-  if (const auto error = find_layout_error(header, file_bytes - data_offset)) reject_file(*error);
+  if (const auto error = find_layout_error(header, data_bytes)) reject_file(path, *error);
   return header;
 }
 
 std::string SafetensorsHeader::encode() const {
   nlohmann::json document = tensors;
   document[kMetadataKey][kTablesKey] = nlohmann::json(tables).dump();
+  document[kMetadataKey][kExportKey] =
+      nlohmann::json{{"origin", origin}, {"table_ids", table_ids}, {"part_counts", part_counts}}.dump();
   std::string text = document.dump();
   const uint64_t length = round_up(text.size(), sizeof(uint64_t));
   text.resize(length, ' ');
@@ -102,6 +116,10 @@ bool is_integer_tensor(const TableSpec& spec) {
   const bool is_batch_counter = spec.tensor_shape.size() == 1 && ("." + spec.name).ends_with(".num_batches_tracked");
   return !spec.tensor_shape.empty() && spec.tensor_shape.back() == kWordsPerInteger &&
          (is_batch_counter || spec.initializer == Initializer::make_uniform(0, 0, kIntegerSeed));
+}
+
+bool has_element_size(const TensorEntry& tensor, size_t element_bytes) {
+  return count_tensor_bytes(tensor.shape, element_bytes) == tensor.data_offsets.second - tensor.data_offsets.first;
 }
 
 uint64_t count_tensor_bytes(const std::vector<uint64_t>& shape, uint64_t element_bytes) {

@@ -109,7 +109,7 @@ void check_cluster_capacity(const TensorReader& reader, const ImportPlan& plan, 
       StatusCode::kResourceExhausted,
       "the rows of {} need {} bytes with their optimizer state, but the servers' --memory-limit allows at most {}; "
       "--disk-limit may lower that limit",
-      reader.get_path().native(), byte_count, capacity_bytes);
+      reader.get_location(), byte_count, capacity_bytes);
 }
 
 void check_free_memory(Client& client, const TensorReader& reader, const ImportPlan& plan, const StatusResponse& status,
@@ -126,7 +126,7 @@ void check_free_memory(Client& client, const TensorReader& reader, const ImportP
     throw_error(StatusCode::kResourceExhausted,
                 "the new rows of {} need {} bytes on server '{}', which has {} of {} bytes free: add servers, drop a "
                 "table, or raise --memory-limit or the --disk-limit that lowers it",
-                reader.get_path().native(), required_bytes, server.info.name, get_free_bytes(server),
+                reader.get_location(), required_bytes, server.info.name, get_free_bytes(server),
                 server.memory_limit_bytes);
   }
 }

@@ -6,16 +6,13 @@
 
 #include "base/containers.h"
 #include "client/arguments.h"
+#include "safetensors/table_selection.h"
 
 namespace chainps {
 namespace {
 
 bool has_integer_dtype(const TensorEntry& tensor) {
   return tensor.dtype.starts_with('I') || tensor.dtype.starts_with('U') || tensor.dtype == "BOOL";
-}
-
-bool has_element_size(const TensorEntry& tensor, size_t element_bytes) {
-  return count_tensor_bytes(tensor.shape, element_bytes) == tensor.data_offsets.second - tensor.data_offsets.first;
 }
 
 std::vector<uint64_t> get_dense_shape(const TensorEntry& tensor) {
@@ -30,6 +27,9 @@ class ImportPlanner {
       : reader_(reader), tensors_(reader.get_header().tensors), existing_tables_(existing_tables), options_(options) {}
 
   ImportPlan build_plan() && {
+    if (reader_.get_header().origin.parent != CheckpointId{}) {
+      throw_error(StatusCode::kInvalidArgument, "{} is a delta; import a full version", reader_.get_location());
+    }
     find_sources();
     if (options_.selections.empty()) add_all_sources();
     for (const std::string& selection : options_.selections) add_selection(selection);
@@ -66,13 +66,14 @@ class ImportPlanner {
     }
     if (!plan_.imports.empty() || reader_.get_header().is_export) return;
     throw_error(StatusCode::kInvalidArgument,
-                "{} has no floating-point value to import; its {} tensors are integer or empty",
-                reader_.get_path().native(), tensors_.size());
+                "{} has no floating-point value to import; its {} tensors are integer or empty", reader_.get_location(),
+                tensors_.size());
   }
 
   /// State dicts have counters and placeholders. A tensor that is evidently meant for a table is never skipped.
   [[nodiscard]] std::optional<std::string> find_skip_reason(const ImportSource& source) const {
     const TensorEntry& values = tensors_.at(source.values_key);
+    if (find_job_name(source.name)) return "a job's state refers to the steps of its workers";
     if (source.ids_key || find_element(existing_tables_, source.name, &TableSpec::name) != nullptr ||
         has_integer_table(source, source.name)) {
       return std::nullopt;
@@ -97,7 +98,7 @@ class ImportPlanner {
         return add_import(source->second, key == selection ? key : selection.substr(key.size() + 1));
       }
       if (!contains_value(key, '=')) {
-        throw_error(StatusCode::kNotFound, "{} has no tensor {:?}", reader_.get_path().native(), key);
+        throw_error(StatusCode::kNotFound, "{} has no tensor {:?}", reader_.get_location(), key);
       }
     }
   }
@@ -121,7 +122,7 @@ class ImportPlanner {
 
   void check_source(const ImportSource& source, bool is_integer) const {
     const TensorEntry& values = tensors_.at(source.values_key);
-    const size_t element_bytes = is_integer ? sizeof(int64_t) : get_value_bytes(values.dtype);
+    const size_t element_bytes = is_integer ? sizeof(int64_t) : reader_.get_value_bytes(source.values_key);
     if (element_bytes == 0) {
       reject_tensor(reader_, source.values_key,
                     fmt::format("has dtype {:?}; expected F64, F32, F16 or BF16", values.dtype));
@@ -191,7 +192,7 @@ ImportPlan plan_import(const TensorReader& reader, const std::vector<TableSpec>&
 }
 
 void reject_tensor(const TensorReader& reader, std::string_view key, std::string_view reason) {
-  throw_error(StatusCode::kInvalidArgument, "{}: tensor {:?} {}", reader.get_path().native(), key, reason);
+  throw_error(StatusCode::kInvalidArgument, "{}: tensor {:?} {}", reader.get_location(), key, reason);
 }
 
 }  // namespace chainps

@@ -5,7 +5,7 @@ import torch
 if torch.__version__ < "2.3":
     raise ImportError(f"chainps.torch requires PyTorch 2.3 or later, got {torch.__version__}")
 
-from chainps.torch import distributed, local_optimizers  # noqa: F401 (they register hooks with PyTorch)
+from chainps.torch import distributed, local_optimizers, saved_job  # noqa: F401 (they register hooks)
 from chainps.torch.averaged_dense import AveragedDense
 from chainps.torch.bag_collection import EmbeddingBagCollection
 from chainps.torch.collection import EmbeddingCollection

@@ -24,6 +24,7 @@ from chainps._arguments import (
     convert_timeout,
     share_timeout,
 )
+from chainps._snapshot_session import make_write_error
 from chainps.client import Client
 from chainps.errors import (
     ArgumentTypeError,
@@ -35,6 +36,7 @@ from chainps.errors import (
 )
 from chainps.initializers import Zeros
 from chainps.optimizers import SGD
+from chainps.snapshot import Snapshot
 from chainps.table import Rows, Table
 from chainps.torch.buffers import INTEGER_INITIALIZER, decode_buffer, encode_buffer
 from chainps.torch.dense import LocalDense
@@ -46,7 +48,7 @@ from chainps.torch.ranks import wrappers
 from chainps.torch.sessions import get_exact_table
 from chainps.torch.tables import TableSettings
 
-# Starts the name of the table that counts a module's workers. src/safetensors/export.cc omits these.
+# Starts the name of the table that counts a module's workers. src/safetensors/table_selection.cc omits these.
 _ACTIVITY_PREFIX = "chainps.averaged/"
 _SLOT_ROW_COUNT, _SLOT_DIM = 16, 256
 _EXIT_TIMEOUT_S = 5.0
@@ -92,7 +94,8 @@ class AveragedDense(torch.nn.Module):
                 raise InvalidArgumentError(f"the parameter {key} of {name!r} has no floating-point values")
         self._parameter_keys = set(parameters)
         self._tables = {key: self._open_tensor(key, tensor) for key, tensor in self._list_tensors().items()}
-        self._activity = _ActivityCounter(client, name)
+        if not isinstance(client, Snapshot):  # No worker synchronizes with a snapshot.
+            self._activity = _ActivityCounter(client, name)
         self._synchronized_values: dict[str, Rows] = {}  # Empty during the setup.
         self._step_count = 0  # Since the last synchronization.
         self._has_backward_pass = False
@@ -177,6 +180,8 @@ class AveragedDense(torch.nn.Module):
         for table in rows:
             setup.propose_rows(table)
         setup.prepare_forward_pass()
+        if isinstance(self.client, Snapshot):
+            return
         self._activity.session._native.assign_without_step([self._activity.make_mark()], None)
         for parameter in parameters:
             if parameter.requires_grad:
@@ -192,6 +197,8 @@ class AveragedDense(torch.nn.Module):
         if not keys or self._is_rolled_back:
             self._step_count = 0
             return
+        if isinstance(self.client, Snapshot):
+            raise make_write_error()
         worker_count = self._activity.count_workers(is_full_interval=self._step_count >= self.sync_interval)
         scale = self.delta_scale or 1 / worker_count
         parts: list[_native.Push] = [self._activity.make_mark()]
@@ -218,7 +225,8 @@ class AveragedDense(torch.nn.Module):
 
     def _pull_values(self) -> None:
         tables = {key: get_exact_table(table) for key, table in self._tables.items()}
-        rows = self._activity.pull_with_slots(dict.fromkeys(tables.values()))
+        pull_tensors = self.client.pull if isinstance(self.client, Snapshot) else self._activity.pull_with_slots
+        rows = pull_tensors(dict.fromkeys(tables.values()))
         try:
             for key, tensor in self._list_tensors().items():
                 values = rows[tables[key]]
@@ -241,7 +249,7 @@ class AveragedDense(torch.nn.Module):
     def _follow_sync(self) -> None:
         if self._synchronized_values:
             self.synchronize()
-            self._activity.session.flush()
+            self.client._get_auxiliary_client().flush()
 
     def _send_last_change(self) -> None:
         if self._synchronized_values:

@@ -14,6 +14,7 @@ from chainps import _native
 from chainps._rollback import rollback_checks
 from chainps.client import Client
 from chainps.errors import ConflictError, NotFoundError, UnsupportedOperationError
+from chainps.snapshot import Snapshot
 from chainps.table import Rows, Table
 from chainps.torch import job_gate
 from chainps.torch.load_policy import is_keeping_rows, is_overwriting_rows
@@ -65,8 +66,9 @@ class ModuleSetup:
         self._first_step_count = self.client._optimizer_step_count
         with self.client._deferred_write_lock:
             self._table_names = self.client._setups[self] = {table.name for table in row_counts}
-        open_system_table(self.client)
-        publish_rank_worker(self.client)
+        if not isinstance(self.client, Snapshot):
+            open_system_table(self.client)
+            publish_rank_worker(self.client)
 
     @property
     def is_finished(self) -> bool:
@@ -229,6 +231,8 @@ class ModuleSetup:
         return due_statuses
 
     def _check_signature(self, table: Table, status: TableStatus, writes: Mapping[int, str]) -> None:
+        if isinstance(self.client, Snapshot):  # An export has no signatures, and no write could be applied.
+            return
         new_keys = [key for key in writes if key not in status.record.signature]
         if new_keys and status.is_initialized and not (status.adopts_signature and self.can_adopt):
             for key in new_keys:  # Each is refused once.

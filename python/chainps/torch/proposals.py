@@ -19,6 +19,7 @@ from chainps import _native
 from chainps._arguments import convert_timeout
 from chainps.client import Client
 from chainps.errors import SupersededError, TimeoutError
+from chainps.snapshot import Snapshot
 from chainps.table import Rows, Table
 from chainps.torch.sessions import (
     REQUEST_ELEMENT_COUNT,
@@ -92,7 +93,8 @@ def store_placeholders(
     name: str, placeholders: Mapping[Table, tuple[NDArray[np.int64], Rows]], is_unwritten: Callable[[Table], bool]
 ) -> None:
     """Assigns consecutive rows to each table for which `is_unwritten` holds, without initializing it."""
-    client = next(iter(placeholders)).client
+    if isinstance(client := next(iter(placeholders)).client, Snapshot):
+        return
 
     def select_tables(session: Client) -> dict[Table, tuple[NDArray[np.int64], Rows]]:
         tables = {Table(session, table._native): rows for table, rows in placeholders.items()}

@@ -11,8 +11,10 @@ from numpy.typing import NDArray
 
 from chainps import _native
 from chainps._arguments import convert_timeout
+from chainps._snapshot_session import make_write_error
 from chainps.client import Client, Updates
 from chainps.errors import NotFoundError
+from chainps.snapshot import Snapshot
 from chainps.table import Table
 
 Fields: TypeAlias = Mapping[int, bytes]  # By the index of their first row.
@@ -100,6 +102,8 @@ def _get_mark_range(worker_hash: int) -> range:
 
 
 def read_records(client: Client, tables: Iterable[Table]) -> dict[Table, TableRecord]:
+    if isinstance(client, Snapshot):  # All its rows count as initialized, so every setup is a repeated one.
+        return {table: TableRecord(True, False, False, 2**63, set(), 0, 0, 0, 0, 0) for table in tables}
     ranges = dict.fromkeys(tables, range(_PLACEHOLDER_ROW + 1))
     fields = dict(zip(ranges, map(_FIRST_ROWS.unpack, _read_rows(client, ranges)), strict=True))
     ranges = {table: range(_SIGNATURE_ROW, _SIGNATURE_ROW - 4 * -fields[table][4] // _ROW_BYTES) for table in fields}
@@ -112,6 +116,8 @@ def read_records(client: Client, tables: Iterable[Table]) -> dict[Table, TableRe
 
 def write_records(client: Client, fields: Mapping[Table, Fields], pushes: Iterable["_native.Push"] = ()) -> None:
     """Assigns `fields` and `pushes` atomically, without a step. Returns when all workers see them."""
+    if isinstance(client, Snapshot):
+        raise make_write_error()
     ids, content = [], b""
     for table, table_fields in fields.items():
         for index, field in table_fields.items():

@@ -1,0 +1,84 @@
+"""Read-only models that need no cluster."""
+
+import os
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, NoReturn, cast
+
+from chainps import _native
+from chainps._arguments import check_type, convert_string
+from chainps._snapshot_session import SnapshotSession, make_write_error
+from chainps.client import Client
+from chainps.errors import ArgumentTypeError, InvalidArgumentError, UnsupportedOperationError
+
+# chainps.torch adds the implementation of `Snapshot.load_job_state`.
+job_loaders: list[Callable[["Snapshot", str, Mapping[str, Any]], None]] = []
+
+
+def open_checkpoint(directory: str | os.PathLike[str], *, tables: Iterable[str] | None = None) -> "Snapshot":
+    """Loads the values of a checkpoint into memory, without its optimizer state.
+
+    Args:
+        tables: Loads only these tables, and the tensors of the `Dense` modules with these names. None loads all.
+    """
+    return Snapshot(_native.Snapshot.open_checkpoint(*_convert_source(directory, tables)), directory)
+
+
+def open_export(directory: str | os.PathLike[str], *, tables: Iterable[str] | None = None) -> "Snapshot":
+    """Like `open_checkpoint`, for the output of `chainps export`. The rows keep their dtype in memory."""
+    return Snapshot(_native.Snapshot.open_export(*_convert_source(directory, tables)), directory)
+
+
+class Snapshot(Client):
+    """A client that pulls from a checkpoint or an export. An id without a row has its initial values, as in a cluster.
+
+    `create_table` and the PyTorch modules open the existing tables. The writes of a module's setup are skipped, and any
+    other write raises UnsupportedOperationError.
+    """
+
+    def __init__(self, native: _native.Snapshot, location: str | os.PathLike[str]) -> None:
+        self._session = SnapshotSession(native)
+        super().__init__(lambda _: cast(_native.Client, self._session), location, None, None)
+        self.location = os.fsdecode(location)
+
+    def __reduce__(self) -> NoReturn:
+        raise ArgumentTypeError("a Snapshot cannot be pickled or copied: open it in each process, or before a fork")
+
+    @property
+    def unix_time_s(self) -> int | None:
+        """The model has every push that was acknowledged before this time. None for an export of 0.3.0 or earlier."""
+        return self._session.get_snapshot().get_unix_time_s() or None
+
+    def load_job_state(self, name: str, objects: Mapping[str, Any]) -> None:
+        """Loads the local layers that the job `name` has last saved, which may lack its last `save_interval` batches.
+
+        Args:
+            name: The `name` of `chainps.torch.resume`, which by default is the `worker_id` of rank 0.
+            objects: Any of the job's `objects`, by their keys. They receive the state of rank 0.
+        """
+        if not job_loaders:
+            raise UnsupportedOperationError("load_job_state() requires `import chainps.torch`")
+        job_loaders[0](self, convert_string("name", name), objects)
+
+    def _refuse_call(self, *_: object, **_options: object) -> NoReturn:
+        raise make_write_error()
+
+    create_queue = get_queue = drop_queue = save_checkpoint = _refuse_call
+
+    def _open_session(self, worker_id: str | None, timeout: float | None = None) -> Client:
+        if worker_id is not None:
+            raise make_write_error()
+        session = Snapshot(self._session.get_snapshot(), self.location)
+        session._is_auxiliary = True
+        return session
+
+
+def _convert_source(directory: str | os.PathLike[str], tables: Iterable[str] | None) -> tuple[bytes, list[str]]:
+    if not (location := os.fsencode(check_type("directory", directory, str | os.PathLike, "a path"))):
+        raise InvalidArgumentError("directory must not be empty")
+    if tables is None:
+        return location, []
+    if isinstance(tables, str) or not isinstance(tables, Iterable):
+        raise ArgumentTypeError(f"tables must be a list of names, got {tables!r:.80}")
+    if not (names := [convert_string("each of tables", name) for name in tables]):
+        raise InvalidArgumentError("tables must not be empty; None selects all")
+    return location, names

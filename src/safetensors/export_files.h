@@ -1,0 +1,38 @@
+#pragma once
+
+#include "os/temporary_directory.h"
+#include "safetensors/export_layout.h"
+
+namespace chainps {
+
+/// The files of one export while they are written. The destructor removes them unless they are complete.
+///
+/// Several threads write parts of each file, which an object store does not allow. Its files are staged in $TMPDIR.
+class ExportFiles {
+ public:
+  /// Throws kConflict unless `location` is new, empty, or has only the files of an interrupted export.
+  explicit ExportFiles(const std::string& location);
+  ~ExportFiles();
+  ExportFiles(const ExportFiles&) = delete;
+  ExportFiles& operator=(const ExportFiles&) = delete;
+
+  void create_files(const ExportLayout& layout);
+  /// Thread-safe.
+  void write_bytes(const std::vector<ExportLayout::Extent>& tensor, uint64_t offset,
+                   std::span<const std::byte> bytes) const;
+  /// Makes the files durable and visible, and returns the path of the last.
+  std::string publish_files();
+
+ private:
+  [[nodiscard]] std::filesystem::path get_partial_path(const std::string& name) const;
+  void create_file(const std::string& name, const std::string& content);
+
+  std::string location_;
+  std::optional<TemporaryDirectory> temporary_directory_;
+  std::filesystem::path staging_directory_;
+  FileDescriptor lock_;
+  std::vector<std::string> names_;  // The index is last.
+  size_t uploaded_count_ = 0;
+};
+
+}  // namespace chainps

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "chainps/table_spec.h"
+
+namespace chainps {
+
+/// Starts the name of the table in which python/chainps/torch/job_store.py keeps a job's local state.
+inline constexpr std::string_view kJobTablePrefix = "chainps.job/";
+
+/// Whether the table belongs to a job, a queue or an AveragedDense. Such rows refer to the workers of their cluster.
+bool is_system_table(std::string_view name);
+/// Returns the name of the job whose state is in the table.
+std::optional<std::string> find_job_name(std::string_view table_name);
+
+/// The tables that an export or a snapshot holds.
+struct TableSelection {
+  /// Names of tables. A name also selects the dense tensors `NAME.*` of a module. Empty selects all but system tables.
+  std::vector<std::string> table_names;
+  std::vector<std::string> job_names;
+  bool has_all_jobs = false;
+
+  [[nodiscard]] bool contains_table(const TableSpec& spec) const;
+  /// Throws kNotFound if a name selects none of `tables`, which are those of `location`.
+  void check_names(const std::vector<TableSpec>& tables, std::string_view location) const;
+};
+
+}  // namespace chainps

@@ -1,0 +1,106 @@
+#include "serving/snapshot.h"
+
+#include <numeric>
+
+#include "base/containers.h"
+
+namespace chainps {
+namespace {
+
+void read_whole_tensor(const RowMap& table, std::span<float> output) {
+  const uint32_t dim = table.get_spec().dim;
+  std::vector<uint64_t> ids(output.size() / dim);
+  std::iota(ids.begin(), ids.end(), 0);
+  table.read_rows(ids, output.first(ids.size() * dim));
+  const std::span<float> rest = output.subspan(ids.size() * dim);
+  std::vector<float> last_block(dim);
+  table.read_rows(std::array<uint64_t, 1>{ids.size()}, last_block);
+  std::copy_n(last_block.begin(), rest.size(), rest.begin());
+}
+
+void read_pull(const RowMap& table, const Snapshot::Pull& pull) {
+  const TableSpec& spec = table.get_spec();
+  const bool is_dense = !spec.tensor_shape.empty();
+  const uint64_t element_count = count_tensor_bytes(spec.tensor_shape, 1);
+  const uint64_t output_size = is_dense && pull.ids.empty() ? element_count : pull.ids.size() * spec.dim;
+  if (pull.output.size() != output_size) {
+    throw_error(StatusCode::kInvalidArgument, "the output for table {:?} must have {} values, got {}", spec.name,
+                output_size, pull.output.size());
+  }
+  if (is_dense && pull.ids.empty()) return read_whole_tensor(table, pull.output);
+  if (const uint64_t last_id = (element_count - 1) / spec.dim; is_dense && std::ranges::max(pull.ids) > last_id) {
+    throw_error(StatusCode::kInvalidArgument, "the ids of tensor {:?} must be at most {}, got {}", spec.name, last_id,
+                std::ranges::max(pull.ids));
+  }
+  table.read_rows(pull.ids, pull.output);
+}
+
+}  // namespace
+
+std::unique_ptr<Snapshot> Snapshot::open_checkpoint(std::string location, TableSelection selection,
+                                                    const std::stop_token& stop_token) {
+  std::unique_ptr<Snapshot> snapshot(new Snapshot(std::move(location), std::move(selection)));
+  snapshot->model_ = load_checkpoint(snapshot->location_, snapshot->selection_, stop_token);
+  return snapshot;
+}
+
+std::unique_ptr<Snapshot> Snapshot::open_export(std::string location, TableSelection selection,
+                                                const std::stop_token& stop_token) {
+  std::unique_ptr<Snapshot> snapshot(new Snapshot(std::move(location), std::move(selection)));
+  snapshot->model_ = load_export(snapshot->location_, snapshot->selection_, stop_token);
+  snapshot->selection_.check_names(snapshot->model_.source_tables, snapshot->location_);
+  return snapshot;
+}
+
+int64_t Snapshot::get_unix_time_s() const {
+  const auto lock = lock_for_reading();
+  return model_.origin.unix_time_s;
+}
+
+std::vector<std::string> Snapshot::list_table_names() const {
+  const auto lock = lock_for_reading();
+  std::vector<std::string> names;
+  names.reserve(model_.tables.size());
+  for (const auto& entry : model_.tables) names.push_back(entry.first);
+  return names;
+}
+
+TableRecord Snapshot::get_table(const std::string& name) const {
+  const auto lock = lock_for_reading();
+  const RowMap& table = get_rows(name);
+  return {table.get_id(), table.get_spec()};
+}
+
+void Snapshot::check_definition(const TableSpec& spec) const {
+  const TableSpec stored_spec = get_table(spec.name).spec;
+  if (spec.dim != stored_spec.dim || spec.tensor_shape != stored_spec.tensor_shape ||
+      spec.initializer != stored_spec.initializer) {
+    throw_error(StatusCode::kConflict, "table {:?} of {} has another dim, shape or initializer", spec.name, location_);
+  }
+}
+
+uint64_t Snapshot::count_rows(const std::string& name) const {
+  const auto lock = lock_for_reading();
+  return get_rows(name).count_rows();
+}
+
+std::vector<uint64_t> Snapshot::list_ids(const std::string& name) const {
+  const auto lock = lock_for_reading();
+  return get_rows(name).list_ids();
+}
+
+void Snapshot::pull_rows(std::span<const Pull> pulls) const {
+  const auto lock = lock_for_reading();
+  for (const Pull& pull : pulls) read_pull(get_rows(pull.table_name), pull);
+}
+
+std::shared_lock<std::shared_mutex> Snapshot::lock_for_reading() const { return std::shared_lock(mutex_); }
+
+const RowMap& Snapshot::get_rows(const std::string& name) const {
+  if (const auto entry = model_.tables.find(name); entry != model_.tables.end()) return *entry->second;
+  const bool is_unselected = find_element(model_.source_tables, name, &TableSpec::name) != nullptr;
+  throw_error(StatusCode::kNotFound, "{} {} table {:?}", location_, is_unselected ? "was opened without" : "has no",
+              name);
+}
+
+}  // namespace chainps
