@@ -36,6 +36,8 @@ enum class FrameType : uint32_t {
   kServiceSuspension = 41,
 
   // wire/worker_report.h
+  kWorkerListRequest = 44,
+  kWorkerListResponse = 45,
   kWorkerReport = 46,
 
   // wire/chain_messages.h

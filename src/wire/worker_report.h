@@ -94,12 +94,12 @@ struct ReceivedReport {
 
 /// From a tool to one thread of a server.
 struct WorkerListRequest {
-  static constexpr FrameType kType = FrameType{44};
+  static constexpr FrameType kType = FrameType::kWorkerListRequest;
   uint64_t call_id = 0;
 };
 
 struct WorkerListResponse {
-  static constexpr FrameType kType = FrameType{45};
+  static constexpr FrameType kType = FrameType::kWorkerListResponse;
   std::vector<ReceivedReport> workers;
 };
 
