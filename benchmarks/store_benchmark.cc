@@ -45,6 +45,11 @@ void append_rows(RowTable& table, size_t row_count) {
   table.assign_rows(make_sequential_ids(row_count, table.get_row_count()), values.data());
 }
 
+void prefault_pool(PagePool& pool, size_t byte_count) {
+  pool.set_prefault_hint(round_up(byte_count, kHugePageBytes));
+  while (pool.get_resident_bytes() < byte_count) std::this_thread::sleep_for(1ms);
+}
+
 rusage get_thread_usage() {
   rusage usage{};
   getrusage(RUSAGE_THREAD, &usage);
@@ -183,6 +188,32 @@ void benchmark_requests() {
   benchmark_request_shape({"growing", {{"item", 1, Optimizer::make_ftrl(1)}}, 1024, 1 << 23, false});
 }
 
+/// Fills three tables with new ids, in a prefaulted pool.
+void benchmark_creation() {
+  constexpr size_t kCallRowCount = 256;
+  for (const uint32_t dim : {1, 8, 16, 64, 256}) {
+    const size_t record_bytes = kRecordHeaderBytes + dim * sizeof(float);
+    const size_t row_count = std::min<size_t>(12'000'000, 1'500'000'000 / record_bytes);
+    PagePool pool(SIZE_MAX);
+    prefault_pool(pool, row_count * (record_bytes + 20));
+    std::deque<RowTable> tables;
+    while (tables.size() < 3) tables.emplace_back(TableSpec{"item", dim, Optimizer::make_sgd(1)}, pool);
+    const std::vector<float> gradients(kCallRowCount * dim, 0.5F);
+    double overhead_bytes = 0;
+    size_t sample_count = 0;
+    const double start_ns = get_thread_cpu_ns();
+    for (size_t count = kCallRowCount; count <= row_count; count += kCallRowCount) {
+      tables[count / kCallRowCount % 3].apply_gradients(make_sequential_ids(kCallRowCount, count), gradients.data(),
+                                                        kLearningRate);
+      if (count < 600'000) continue;
+      overhead_bytes += static_cast<double>(pool.get_allocated_bytes()) / count - dim * sizeof(float);
+      ++sample_count;
+    }
+    fmt::print("dim {:3}: {:5.1f} ns of CPU time per new row, {:.1f} bytes beyond its values\n", dim,
+               (get_thread_cpu_ns() - start_ns) / row_count, overhead_bytes / sample_count);
+  }
+}
+
 /// Copies a 1.5 GB table to a prefaulted pool, as a repair does, and frees it.
 void benchmark_copy() {
   constexpr size_t kChunkRowCount = 1000;
@@ -201,10 +232,7 @@ void benchmark_copy() {
 
   PagePool pool(SIZE_MAX);
   const size_t hint_bytes = round_up(source_pool.get_allocated_bytes(), kHugePageBytes);
-  const double prefault_ns = measure_ns([&] {
-    pool.set_prefault_hint(hint_bytes);
-    while (pool.get_resident_bytes() < hint_bytes) std::this_thread::sleep_for(1ms);
-  });
+  const double prefault_ns = measure_ns([&] { prefault_pool(pool, hint_bytes); });
   std::unique_ptr<RangeLog> target;
   CHAINPS_CHECK(load_stream_message(build_begin_message({}, source_log), pool, target));
   std::vector<double> import_ns;
@@ -255,11 +283,10 @@ void benchmark_moves() {
 }  // namespace chainps
 
 int main(int argc, char** argv) {
-  const std::map<std::string, void (*)()> benchmarks{{"kernels", chainps::benchmark_kernels},
-                                                     {"lookups", chainps::benchmark_lookups},
-                                                     {"requests", chainps::benchmark_requests},
-                                                     {"copy", chainps::benchmark_copy},
-                                                     {"moves", chainps::benchmark_moves}};
+  const std::map<std::string, void (*)()> benchmarks{
+      {"kernels", chainps::benchmark_kernels},   {"lookups", chainps::benchmark_lookups},
+      {"requests", chainps::benchmark_requests}, {"creation", chainps::benchmark_creation},
+      {"copy", chainps::benchmark_copy},         {"moves", chainps::benchmark_moves}};
   const std::vector<chainps::SimdLevel> levels = chainps::list_simd_levels();
   std::string name;
   size_t level_index = levels.size() - 1;

@@ -95,6 +95,18 @@ std::span<const RequestHeader> list_push_headers(const Buffer& fragment) {
   return header.is_merged() ? std::span(&header + 1, header.get_merged_count()) : std::span(&header, 1);
 }
 
+/// `get_write_time` takes a record, whose payload starts at `payload_offset`.
+template <class GetWriteTime>
+std::vector<ImportedRecord> list_imported_records(std::span<const std::byte> records, size_t record_bytes,
+                                                  size_t payload_offset, const GetWriteTime& get_write_time) {
+  std::vector<ImportedRecord> imported;
+  imported.reserve(records.size() / record_bytes);
+  for_each_record(record_bytes, records, [&](uint64_t id, std::span<const std::byte> record) {
+    imported.push_back({id, get_write_time(record.data()), record.data() + payload_offset});
+  });
+  return imported;
+}
+
 /// An empty table counts against the memory limit too, because every range has its own instance of thousands.
 std::shared_ptr<RowTable> allocate_table(const TableRecord& record, MemorySource& memory) {
   return {new (memory.allocate(sizeof(RowTable))) RowTable(record.spec, memory, record.id), [&memory](RowTable* table) {
@@ -318,21 +330,17 @@ void TableSet::swap_rows(TableSet& other) {
 void TableSet::import_records(TableId table, RecordKind kind, std::span<const std::byte> records) {
   RowTable* rows = find_table(table);
   CHAINPS_CHECK(rows != nullptr && records.size() % rows->get_record_bytes(kind) == 0);
-  change_table(*rows, [&] {
-    for_each_record(rows->get_record_bytes(kind), records, [&](uint64_t id, std::span<const std::byte> record) {
-      rows->import_record(kind, id, read_write_time(record.data()), record.data() + kRecordHeaderBytes);
-    });
-  });
+  const auto imported =
+      list_imported_records(records, rows->get_record_bytes(kind), kRecordHeaderBytes, read_write_time);
+  change_table(*rows, [&] { rows->import_records(kind, imported); });
 }
 
 void TableSet::import_plain_records(TableId table, std::span<const std::byte> records) {
   RowTable* rows = find_table(table);
   CHAINPS_CHECK(rows != nullptr && records.size() % get_record_bytes(rows->get_spec()) == 0);
-  change_table(*rows, [&] {
-    for_each_record(get_record_bytes(rows->get_spec()), records, [&](uint64_t id, std::span<const std::byte> record) {
-      rows->import_record(RecordKind::kRow, id, time_, record.data() + sizeof(id));
-    });
-  });
+  const auto imported = list_imported_records(records, get_record_bytes(rows->get_spec()), sizeof(uint64_t),
+                                              [this](const std::byte* /*record*/) { return time_; });
+  change_table(*rows, [&] { rows->import_records(RecordKind::kRow, imported); });
 }
 
 Outcome TableSet::import_rows(const Buffer& request) {
@@ -348,12 +356,13 @@ Outcome TableSet::import_rows(const Buffer& request) {
     return {ReplyCode::kInvalidRequest, fmt::format("record_bytes is {}, but table {:?} expects {}",
                                                     header.record_bytes, table->get_spec().name, record_bytes)};
   }
-  const auto import_record = [&](uint64_t id, std::span<const std::byte> record) {
-    if (has_applied_deletion_ || !table->has_position_of(id)) return;
-    const RowTime age = has_ages ? std::min(read_write_time(record.data()), kInitialRowTime) : 0;
-    table->import_record(kind, id, kInitialRowTime - age, record.data() + (has_ages ? kRecordHeaderBytes : sizeof(id)));
-  };
-  created_bytes_ += change_table(*table, [&, bytes = records] { for_each_record(record_bytes, bytes, import_record); });
+  if (has_applied_deletion_) return {};
+  auto imported = list_imported_records(
+      records, record_bytes, has_ages ? kRecordHeaderBytes : sizeof(uint64_t), [has_ages](const std::byte* record) {
+        return kInitialRowTime - (has_ages ? std::min(read_write_time(record), kInitialRowTime) : 0);
+      });
+  std::erase_if(imported, [table](const ImportedRecord& record) { return !table->has_position_of(record.id); });
+  created_bytes_ += change_table(*table, [&] { table->import_records(kind, imported); });
   return {};
 }
 

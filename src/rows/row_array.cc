@@ -16,7 +16,9 @@ RowArray::~RowArray() {
 
 size_t RowArray::compute_chunk_capacity(size_t record_bytes, size_t row_count) {
   constexpr size_t kMinChunkBytes = 256;
-  return std::max<size_t>(std::clamp(row_count * record_bytes / 32, kMinChunkBytes, kMaxChunkBytes) / record_bytes, 1);
+  constexpr size_t kAlignedCount = kCacheLineBytes / sizeof(float);  // So many records fill whole cache lines.
+  const size_t count = std::clamp(row_count * record_bytes / 32, kMinChunkBytes, kMaxChunkBytes) / record_bytes;
+  return count >= kAlignedCount ? count / kAlignedCount * kAlignedCount : std::max<size_t>(count, 1);
 }
 
 void RowArray::append_chunk(size_t row_count) {
@@ -41,6 +43,34 @@ void RowArray::remove_record(std::byte* record) {
   end_ -= record_bytes_;
   if (record != end_) std::memcpy(record, end_, record_bytes_);
   if (end_ == chunks_.back().begin) free_last_chunk();
+}
+
+std::vector<std::byte*> RowArray::move_tail(size_t first_index, RowArray& tail) {
+  CHAINPS_CHECK(tail.chunks_.empty() && first_index <= row_count_);
+  size_t kept_chunk_count = 0;
+  size_t kept_count = 0;
+  for (; kept_count < first_index; ++kept_chunk_count) {
+    kept_count += (get_used_end(kept_chunk_count) - chunks_[kept_chunk_count].begin) / record_bytes_;
+  }
+  if (kept_chunk_count < chunks_.size()) {
+    tail.chunks_.assign(chunks_.begin() + static_cast<ptrdiff_t>(kept_chunk_count), chunks_.end());
+    for (const Chunk& chunk : tail.chunks_) tail.allocated_bytes_ += chunk.get_block().size();
+    tail.end_ = end_;
+    tail.chunk_end_ = chunk_end_;
+    tail.row_count_ = row_count_ - kept_count;
+    chunks_.resize(kept_chunk_count);
+    allocated_bytes_ -= tail.allocated_bytes_;
+    end_ = chunk_end_ = chunks_.empty() ? nullptr : chunks_.back().end;
+  }
+  row_count_ = first_index;
+  std::vector<std::byte*> copies(kept_count - first_index);
+  end_ -= copies.size() * record_bytes_;
+  for (size_t index = 0; index < copies.size(); ++index) {
+    tail.make_room();
+    copies[index] = tail.append_record();
+    std::memcpy(copies[index], end_ + index * record_bytes_, record_bytes_);
+  }
+  return copies;
 }
 
 void RowArray::prefetch_chunk(size_t index) const {

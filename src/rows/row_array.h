@@ -9,7 +9,7 @@
 
 namespace chainps {
 
-/// A dense, unordered array of fixed-size records, in small chunks. A record moves only in remove_record().
+/// A dense, unordered array of fixed-size records, in small chunks. Appending moves no record.
 ///
 /// A new chunk holds 1/32 of the array, up to kMaxChunkBytes, which bounds the unused capacity.
 class RowArray {
@@ -30,9 +30,14 @@ class RowArray {
   /// Returns the number of records in the chunk that follows `row_count` records.
   [[nodiscard]] static size_t compute_chunk_capacity(size_t record_bytes, size_t row_count);
 
-  /// Returns the new, uninitialized record. A new chunk is sized for at least `expected_count` records in total.
-  std::byte* append_record(size_t expected_count = 0) {
-    if (end_ == chunk_end_) append_chunk(std::max(row_count_, expected_count));
+  /// Whether append_record() needs no new chunk.
+  [[nodiscard]] bool has_room() const { return end_ != chunk_end_; }
+  /// Makes has_room() true. A new chunk is sized for at least `expected_count` records in total.
+  void make_room(size_t expected_count = 0) {
+    if (!has_room()) append_chunk(std::max(row_count_, expected_count));
+  }
+  /// Returns the new, uninitialized record. has_room() must be true.
+  std::byte* append_record() {
     ++row_count_;
     end_ += record_bytes_;
     return get_last_record();
@@ -40,14 +45,19 @@ class RowArray {
 
   /// Moves the last record to the address of `record`.
   void remove_record(std::byte* record);
+  /// Moves the records from `first_index` on to the empty array `tail`. Only those that share a chunk with an earlier
+  /// record are copied. Returns their new addresses, in order; all others keep theirs.
+  std::vector<std::byte*> move_tail(size_t first_index, RowArray& tail);
 
   template <class Visitor>
   void for_each_record(const Visitor& visitor) const {
     prefetch_chunk(0);
     for (size_t index = 0; index < chunks_.size(); ++index) {
-      prefetch_chunk(index + 1);
+      // One prefetch per record is up to twice as fast as one burst per chunk.
+      const std::byte* later_record = chunks_[std::min(index + 1, chunks_.size() - 1)].begin;
       for (std::byte *record = chunks_[index].begin, *end = get_used_end(index); record != end;
-           record += record_bytes_) {
+           record += record_bytes_, later_record += record_bytes_) {
+        __builtin_prefetch(later_record);
         visitor(record);
       }
     }

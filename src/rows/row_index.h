@@ -8,6 +8,7 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <span>
 
 #include "ring/arc.h"
 #include "rows/memory_source.h"
@@ -56,7 +57,11 @@ struct alignas(kCacheLineBytes) IndexBucket {
   }
 
   void set_record(uint32_t slot, const std::byte* record) {
-    std::memcpy(&addresses[size_t{slot} * kAddressBytes], static_cast<const void*>(&record), kAddressBytes);
+    const auto address = std::bit_cast<uintptr_t>(record);
+    const auto low_bits = static_cast<uint32_t>(address);
+    const auto high_bits = static_cast<uint16_t>(address >> 32);
+    std::memcpy(&addresses[size_t{slot} * kAddressBytes], &low_bits, sizeof(low_bits));
+    std::memcpy(&addresses[size_t{slot} * kAddressBytes + sizeof(low_bits)], &high_bits, sizeof(high_bits));
   }
 };
 static_assert(sizeof(IndexBucket) == kCacheLineBytes);
@@ -67,32 +72,47 @@ struct BucketSpan {
   uint32_t count;
 
   /// A partition's positions share their high bits, so the low ones select the bucket.
+  [[nodiscard]] uint32_t get_home_index(RingPosition position) const {
+    return static_cast<uint32_t>(uint64_t{static_cast<uint32_t>(position)} * count >> 32);
+  }
   [[nodiscard]] const IndexBucket* get_home_bucket(RingPosition position) const {
-    return buckets + (uint64_t{static_cast<uint32_t>(position)} * count >> 32);
+    return buckets + get_home_index(position);
   }
   [[nodiscard]] const IndexBucket* get_next_bucket(const IndexBucket* bucket) const {
     return bucket + 1 == buckets + count ? buckets : bucket + 1;
   }
 
   struct Slot {
-    const IndexBucket* bucket = nullptr;  // Null if the id is absent.
-    uint32_t index = 0;
+    const IndexBucket* bucket = nullptr;
+    uint32_t index = IndexBucket::kSlotCount;
+
+    /// If false, `bucket` is the one that would take the id.
+    [[nodiscard]] bool is_found() const { return index < IndexBucket::kSlotCount; }
   };
 
   [[nodiscard]] Slot find_slot(RingPosition position, uint64_t id) const {
-    for (const IndexBucket* bucket = get_home_bucket(position);; bucket = get_next_bucket(bucket)) {
+    return find_slot_from(get_home_bucket(position), position, id);
+  }
+  /// Continues a probe sequence at `bucket`.
+  [[nodiscard]] Slot find_slot_from(const IndexBucket* bucket, RingPosition position, uint64_t id) const {
+    for (;; bucket = get_next_bucket(bucket)) {
       for (uint32_t slots = bucket->match_slots(IndexBucket::get_tag(position)); slots != 0; slots &= slots - 1) {
         const uint32_t index = std::countr_zero(slots);
         if (read_record_id(bucket->get_record(index)) == id) return {bucket, index};
       }
-      if (!bucket->is_full()) return {};
+      if (!bucket->is_full()) return {bucket};
     }
   }
 
   [[nodiscard]] std::byte* find_record(RingPosition position, uint64_t id) const {
-    const auto [bucket, index] = find_slot(position, id);
-    return bucket != nullptr ? bucket->get_record(index) : nullptr;
+    const Slot slot = find_slot(position, id);
+    return slot.is_found() ? slot.bucket->get_record(slot.index) : nullptr;
   }
+};
+
+struct PositionedRecord {
+  RingPosition position;
+  std::byte* record;
 };
 
 /// The hash table of one partition, from id to record. It has a fixed size: its owner resets and refills it.
@@ -110,7 +130,7 @@ class RowIndex {
     return bucket_count_ > 0 ? BucketSpan{buckets_, bucket_count_} : BucketSpan{&kEmptyBucket, 1};
   }
   [[nodiscard]] size_t get_allocated_bytes() const { return bucket_count_ * sizeof(IndexBucket); }
-  [[nodiscard]] bool has_room() const { return 100 * (used_slot_count_ + 1) <= kMaxLoadPercent * get_slot_count(); }
+  [[nodiscard]] bool has_room() const { return free_slot_count_ > 0; }
   /// Whether a reset for `entry_count` entries would free over half of the memory.
   [[nodiscard]] bool is_oversized(size_t entry_count) const {
     return 2 * compute_bucket_count(entry_count) < bucket_count_;
@@ -119,19 +139,20 @@ class RowIndex {
   /// Removes all entries, and makes room for `entry_count` and some more.
   void reset_buckets(size_t entry_count);
 
-  /// The id must be absent, and has_room() true.
-  void insert_entry(RingPosition position, const std::byte* record) {
-    const BucketSpan span = get_buckets();
-    for (const IndexBucket* bucket = span.get_home_bucket(position);; bucket = span.get_next_bucket(bucket)) {
-      const uint32_t slots =
-          bucket->match_slots(IndexBucket::kEmptyTag) | bucket->match_slots(IndexBucket::kTombstoneTag);
-      if (slots == 0) continue;
-      const uint32_t slot = std::countr_zero(slots);
-      used_slot_count_ += bucket->tags[slot] == IndexBucket::kEmptyTag ? 1 : 0;
-      get_mutable(bucket).tags[slot] = IndexBucket::get_tag(position);
-      return get_mutable(bucket).set_record(slot, record);
-    }
+  /// Returns the argument of reset_buckets() with which `entry_count` entries reach the mean load.
+  static size_t scale_to_mean_load(size_t entry_count) {
+    return entry_count * 2 * kInitialLoadPercent / (kInitialLoadPercent + kMaxLoadPercent);
   }
+
+  /// The id must be absent, and has_room() true. `bucket` is the first of its probe sequence that is not full.
+  void insert_entry(const IndexBucket* bucket, RingPosition position, const std::byte* record) {
+    const uint32_t slot = std::countr_zero(bucket->match_slots(IndexBucket::kEmptyTag));
+    --free_slot_count_;
+    get_mutable(bucket).tags[slot] = IndexBucket::get_tag(position);
+    get_mutable(bucket).set_record(slot, record);
+  }
+  /// Inserts `records` just after reset_buckets().
+  void fill_buckets(std::span<const PositionedRecord> records);
 
   void erase_entry(BucketSpan::Slot slot);
   void move_entry(BucketSpan::Slot slot, const std::byte* record) {
@@ -144,13 +165,12 @@ class RowIndex {
   static constexpr IndexBucket kEmptyBucket{};
 
   static size_t compute_bucket_count(size_t entry_count);
-  [[nodiscard]] size_t get_slot_count() const { return size_t{bucket_count_} * IndexBucket::kSlotCount; }
   IndexBucket& get_mutable(const IndexBucket* bucket) { return buckets_[bucket - buckets_]; }
 
   MemorySource& memory_;
   IndexBucket* buckets_ = nullptr;
   uint32_t bucket_count_ = 0;
-  size_t used_slot_count_ = 0;  // Entries and tombstones.
+  uint32_t free_slot_count_ = 0;  // Up to the maximum load, in which tombstones count.
 };
 
 }  // namespace chainps

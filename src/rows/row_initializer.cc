@@ -103,8 +103,10 @@ void RowInitializer::fill_values(uint64_t id, float* values) const {
 }
 
 void RowInitializer::fill_state(float* state) const {
-  std::fill_n(state, accumulator_count_, initial_accumulator_);
-  std::fill(state + accumulator_count_, state + state_dim_, 0.0F);
+  // Calls of memset() would take a tenth of the time of creating a narrow row.
+  const float accumulator = initial_accumulator_;
+  for (uint32_t column = 0; column < state_dim_; ++column)
+    state[column] = column < accumulator_count_ ? accumulator : 0;
 }
 
 }  // namespace chainps

@@ -65,34 +65,63 @@ size_t RowStore::get_row_limit(size_t index) const {
 
 RowStore::PartitionView RowStore::view_partition(RingPosition position) const {
   const size_t index = find_partition(position);
-  return {*partitions_[index].rows, partitions_[index].version, get_next_position(index)};
+  return {*partitions_[index], partitions_[index]->get_version(), get_next_position(index)};
 }
 
-void RowStore::prefetch_insertions(std::span<const uint64_t> ids) const {
-  // Each loop has one level of the dependent loads, so that the misses of all ids overlap.
-  std::array<size_t, 64> indexes{};
-  std::array<RingPosition, indexes.size()> positions;
-  CHAINPS_CHECK(ids.size() <= indexes.size());
-  std::ranges::transform(ids, positions.begin(), get_position_);
-  for (size_t count = boundaries_.size(); count > 1; count -= count / 2) {
-    for (size_t id = 0; id < ids.size(); ++id) {
-      indexes[id] += boundaries_[indexes[id] + count / 2] <= positions[id] ? count / 2 : 0;
+void RowStore::obtain_records(std::span<const uint64_t> ids, ObtainedRecord* records) {
+  struct Insertion {
+    RingPosition position;
+    StorePartition* rows;
+    const IndexBucket* bucket;
+  };
+  std::array<Insertion, kMaxBatchSize> storage;
+  CHAINPS_CHECK(ids.size() <= storage.size());
+  const std::span insertions = std::span(storage).first(ids.size());
+  // Each loop has one level of the dependent loads, so that those of all ids overlap. In the last they cannot, because
+  // each load waits for the addresses of the previous insertion's stores.
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const RingPosition position = get_position(ids[index]);
+    insertions[index] = {position, &get_partition(position)};
+    prefetch_bytes(insertions[index].rows, kCacheLineBytes + 1);
+  }
+  for (auto& [position, rows, bucket] : insertions) {
+    bucket = rows->get_buckets().get_home_bucket(position);
+    __builtin_prefetch(bucket);
+    if (rows->get_row_count() > 0) rows->prefetch_end();
+  }
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const auto& [position, rows, bucket] = insertions[index];
+    ObtainedRecord result = rows->try_obtain_record(bucket, position, ids[index]);
+    if (result.record == nullptr) [[unlikely]] {
+      make_room(position);
+      for (Insertion& later : insertions.subspan(index)) {
+        if (later.rows == rows) later.bucket = rows->get_buckets().get_home_bucket(later.position);
+      }
+      result = rows->try_obtain_record(bucket, position, ids[index]);
     }
-  }
-  const auto used_indexes = std::span(indexes).first(ids.size());
-  for (const size_t index : used_indexes) prefetch_bytes(partitions_[index].rows.get(), sizeof(StorePartition));
-  for (const size_t index : used_indexes) {
-    if (const StorePartition& rows = *partitions_[index].rows; rows.get_row_count() > 0) rows.prefetch_end();
+    records[index] = result;
+    if (!result.is_new) continue;
+    ++row_count_;
+    rows->set_version(++last_version_);
   }
 }
 
-std::byte* RowStore::insert_record(uint64_t id) {
-  const RingPosition position = get_position(id);
+void RowStore::make_room(RingPosition position) {
   const size_t index = find_partition(position);
-  std::byte* record = nullptr;
-  change_partition(index, [&](StorePartition& rows) { record = rows.insert_record(position, id); });
-  if (partitions_[index].rows->get_row_count() > get_row_limit(index)) full_positions_.push_back(position);
-  return record;
+  // A partition that is filled in ring order gets about as many records as its predecessor.
+  const bool is_last = index > 0 && index + 1 == partitions_.size();
+  const size_t expected_count = is_last ? partitions_[index - 1]->get_row_count() : 0;
+  change_partition(index, [&](StorePartition& rows) { rows.make_room(expected_count); });
+  if (partitions_[index]->get_row_count() >= get_row_limit(index)) full_positions_.push_back(position);
+}
+
+void RowStore::prepare_ordered_insertions(RingPosition position) {
+  const StorePartition& last = get_partition(position);
+  const size_t row_count = last.get_row_count();
+  const std::optional<RingPosition> boundary = last.find_boundary_before(position);
+  // Aligned boundaries end a partition at up to twice this count, which must not need a division.
+  if (!boundary || row_count <= get_base_row_limit(record_bytes_, row_count_) / 2) return;
+  change_partition(divide_partition(*boundary), [&](StorePartition& rows) { rows.reserve_index(row_count); });
 }
 
 void RowStore::erase_record(uint64_t id) {
@@ -101,13 +130,13 @@ void RowStore::erase_record(uint64_t id) {
 }
 
 RowStore::Partition RowStore::create_partition() const {
-  return {std::make_unique<StorePartition>(table_, record_bytes_, memory_)};
+  return std::make_unique<StorePartition>(table_, record_bytes_, memory_);
 }
 
 void RowStore::divide_listed_partitions() {
   for (const RingPosition position : std::exchange(full_positions_, {})) {
     const size_t index = find_partition(position);
-    const StorePartition& rows = *partitions_[index].rows;
+    const StorePartition& rows = *partitions_[index];
     if (rows.get_row_count() > get_row_limit(index)) divide_partition(rows.choose_boundary());
   }
 }
@@ -152,16 +181,16 @@ void RowStore::rebuild_store() {
   std::vector<Partition> partitions = std::exchange(partitions_, {});
   row_count_ = allocated_bytes_ = 0;
   for (size_t index = 0; index < partitions.size(); ++index) {
-    if (partitions[index].rows->get_row_count() == 0) continue;
-    row_count_ += partitions[index].rows->get_row_count();
-    allocated_bytes_ += partitions[index].rows->get_allocated_bytes();
+    if (partitions[index]->get_row_count() == 0) continue;
+    row_count_ += partitions[index]->get_row_count();
+    allocated_bytes_ += partitions[index]->get_allocated_bytes();
     boundaries_.push_back(boundaries[index]);
     partitions_.push_back(std::move(partitions[index]));
   }
   if (partitions_.empty()) partitions_.push_back(create_partition());
   boundaries_.resize(partitions_.size());
   boundaries_.front() = 0;
-  for (Partition& partition : partitions_) partition.version = ++last_version_;
+  for (const Partition& partition : partitions_) partition->set_version(++last_version_);
   rebuild_directory();
 }
 
@@ -181,19 +210,23 @@ void RowStore::rebuild_directory() {
     last_slot_ += std::min(margin, (UINT64_MAX >> slot_shift_) - last_slot_);
   }
   directory_.assign(last_slot_ - first_slot_ + 1, kSharedSlot);
+  slot_partitions_.assign(directory_.size(), nullptr);
   for (size_t index = 0; index < partitions_.size(); ++index) update_slots(index);
 }
 
 void RowStore::update_slots(size_t index) {
   const Arc arc{boundaries_[index], get_next_position(index).value_or(0) - 1};
-  const auto [buckets, count] = partitions_[index].rows->get_buckets();
+  const auto [buckets, count] = partitions_[index]->get_buckets();
   const bool fits_entry = count >> (64 - kAddressBits) == 0 && std::bit_cast<uintptr_t>(buckets) <= kAddressMask;
   const uint64_t entry = fits_entry ? std::bit_cast<uintptr_t>(buckets) | uint64_t{count} << kAddressBits : kSharedSlot;
   const size_t first = get_slot(arc.first);
   const size_t last = get_slot(arc.last);
-  std::ranges::fill(std::span(directory_).subspan(first, last - first + 1), entry);
-  if (arc.first > 0 && get_slot(arc.first - 1) == first) directory_[first] = kSharedSlot;
-  if (arc.last < UINT64_MAX && get_slot(arc.last + 1) == last) directory_[last] = kSharedSlot;
+  for (size_t slot = first; slot <= last; ++slot) {
+    const bool is_shared = (slot == first && arc.first > 0 && get_slot(arc.first - 1) == first) ||
+                           (slot == last && arc.last < UINT64_MAX && get_slot(arc.last + 1) == last);
+    directory_[slot] = is_shared ? kSharedSlot : entry;
+    slot_partitions_[slot] = is_shared ? nullptr : partitions_[index].get();
+  }
 }
 
 }  // namespace chainps

@@ -18,6 +18,8 @@ namespace chainps {
 /// leaves the store is ordered by ring position, which is a bijection of the id.
 class RowStore {
  public:
+  static constexpr size_t kMaxBatchSize = 64;
+
   RowStore(TableId table, size_t record_bytes, MemorySource& memory);
 
   [[nodiscard]] TableId get_table() const { return table_; }
@@ -35,7 +37,7 @@ class RowStore {
   [[nodiscard]] BucketSpan get_buckets(RingPosition position) const {
     const uint64_t entry = directory_[get_slot(position)];
     if (entry == kSharedSlot) [[unlikely]] {
-      return partitions_[find_partition(position)].rows->get_buckets();
+      return partitions_[find_partition(position)]->get_buckets();
     }
     return {std::bit_cast<const IndexBucket*>(entry & kAddressMask), static_cast<uint32_t>(entry >> kAddressBits)};
   }
@@ -43,10 +45,16 @@ class RowStore {
     return get_buckets(get_position(id)).find_record(get_position(id), id);
   }
 
-  /// Starts to load what insert_record() accesses for each of at most 64 `ids`, apart from their buckets.
-  void prefetch_insertions(std::span<const uint64_t> ids) const;
-  /// `id` must be absent. Only the id of the returned record is initialized. No other record moves.
-  std::byte* insert_record(uint64_t id);
+  /// Finds or inserts the record of each of at most kMaxBatchSize `ids`, in order. No other record moves.
+  void obtain_records(std::span<const uint64_t> ids, ObtainedRecord* records);
+  ObtainedRecord obtain_record(uint64_t id) {
+    ObtainedRecord record{};
+    obtain_records({&id, 1}, &record);
+    return record;
+  }
+  /// Call it before inserting ids that probably arrive in ring order, with the position of the last. A partition that
+  /// is large enough then ends, so that each is built once, and none is divided.
+  void prepare_ordered_insertions(RingPosition position);
 
   // These move records, and so invalidate all pointers to them.
 
@@ -79,15 +87,16 @@ class RowStore {
   /// In the directory: the slot overlaps several partitions.
   static constexpr uint64_t kSharedSlot = 0;
 
-  struct Partition {
-    std::unique_ptr<StorePartition> rows;
-    uint64_t version = 0;
-  };
+  using Partition = std::unique_ptr<StorePartition>;
 
   [[nodiscard]] size_t get_slot(RingPosition position) const {
     return std::clamp(position >> slot_shift_, first_slot_, last_slot_) - first_slot_;
   }
   [[nodiscard]] size_t find_partition(RingPosition position) const;
+  [[nodiscard]] StorePartition& get_partition(RingPosition position) const {
+    StorePartition* rows = slot_partitions_[get_slot(position)];
+    return rows != nullptr ? *rows : *partitions_[find_partition(position)];
+  }
   [[nodiscard]] std::optional<RingPosition> get_next_position(size_t index) const {
     return index + 1 < boundaries_.size() ? std::optional(boundaries_[index + 1]) : std::nullopt;
   }
@@ -96,20 +105,21 @@ class RowStore {
   /// Calls `change` with the partition, and then updates the totals and the directory.
   template <class Change>
   void change_partition(size_t index, const Change& change) {
-    StorePartition& rows = *partitions_[index].rows;
+    StorePartition& rows = *partitions_[index];
     const BucketSpan previous = rows.get_buckets();
     row_count_ -= rows.get_row_count();
     allocated_bytes_ -= rows.get_allocated_bytes();
     change(rows);
     row_count_ += rows.get_row_count();
     allocated_bytes_ += rows.get_allocated_bytes();
-    partitions_[index].version = ++last_version_;
+    rows.set_version(++last_version_);
     if (rows.get_buckets().buckets != previous.buckets || rows.get_buckets().count != previous.count) {
       update_slots(index);
     }
   }
 
   [[nodiscard]] Partition create_partition() const;
+  void make_room(RingPosition position);
   void divide_listed_partitions();
   /// Makes `boundary` the first position of a partition, and returns the index of that.
   size_t divide_partition(RingPosition boundary);
@@ -121,6 +131,7 @@ class RowStore {
   // The directory caches, for equal slots of the ring, the BucketSpan of the partition that covers the whole slot.
   // The first and last slot extend to the ends of the ring.
   std::vector<uint64_t> directory_;
+  std::vector<StorePartition*> slot_partitions_;  // That partition, or null. Only insertions need it.
   uint64_t first_slot_ = 0;
   uint64_t last_slot_ = 0;
   uint32_t slot_shift_ = 0;

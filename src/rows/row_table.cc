@@ -123,16 +123,18 @@ RowStore& RowTable::obtain_store(RecordKind kind) {
   return *push_counters_;
 }
 
-std::byte* RowTable::create_record(RecordKind kind, uint64_t id) {
-  RowStore& store = obtain_store(kind);
-  std::byte* record = needs_sweep() ? store.find_record(id) : nullptr;
-  if (kind == RecordKind::kRow) {
-    count_expired_rows(record != nullptr ? 1 : 0);
-    erase_push_counter(id);
+void RowTable::obtain_records(RecordKind kind, std::span<const uint64_t> ids, ObtainedRecord* records) {
+  obtain_store(kind).obtain_records(ids, records);
+  for (size_t index = 0; index < ids.size(); ++index) {
+    auto& [record, is_new] = records[index];
+    if (!is_new && !has_expired(record, rows_.get_position(ids[index]))) continue;
+    if (kind == RecordKind::kRow) {
+      if (!is_new) count_expired_rows(1);
+      erase_push_counter(ids[index]);
+    }
+    set_write_time(record, time_);
+    is_new = true;
   }
-  if (record == nullptr) record = store.insert_record(id);
-  set_write_time(record, time_);
-  return record;
 }
 
 void RowTable::erase_push_counter(uint64_t id) {
@@ -149,7 +151,7 @@ bool RowTable::admit_row(uint64_t id, const RowAdmission& admission) {
   uint32_t push_count = 0;
   if (counter != nullptr) std::memcpy(&push_count, counter + kRecordHeaderBytes, sizeof(push_count));
   if (++push_count >= admission.min_push_count) return true;
-  if (counter == nullptr) counter = create_record(RecordKind::kPushCounter, id);
+  if (counter == nullptr) counter = obtain_store(RecordKind::kPushCounter).obtain_record(id).record;
   set_write_time(counter, time_);
   std::memcpy(counter + kRecordHeaderBytes, &push_count, sizeof(push_count));
   ++discard_counts_.unadmitted_gradients;
@@ -157,25 +159,27 @@ bool RowTable::admit_row(uint64_t id, const RowAdmission& admission) {
 }
 
 void RowTable::prepare_writes(const FoundRows& found, const RowAdmission& admission, bool initializes_rows) {
-  boost::container::static_vector<uint64_t, RowLookup::kCapacity> missing_ids;
+  const bool admits_all = !admission.is_suspended && admission.min_push_count <= 1;
+  boost::container::static_vector<uint64_t, RowStore::kMaxBatchSize> new_ids;
+  std::array<float**, RowStore::kMaxBatchSize> new_rows;
+  CHAINPS_CHECK(found.ids.size() <= new_rows.size());
   for (size_t index = 0; index < found.ids.size(); ++index) {
+    const uint64_t id = found.ids[index];
     if (float* row = found.rows[index]) {
       set_write_time(get_row_record(row), time_);
-    } else {
-      missing_ids.push_back(found.ids[index]);
+    } else if (has_position_of(id) && (admits_all || find_row(id) != nullptr || admit_row(id, admission))) {
+      new_rows[new_ids.size()] = &found.rows[index];
+      new_ids.push_back(id);
     }
   }
-  if (missing_ids.empty()) return;
-  rows_.prefetch_insertions({missing_ids.data(), missing_ids.size()});
-  for (size_t index = 0; index < found.ids.size(); ++index) {
-    float*& row = found.rows[index];
-    if (row != nullptr) continue;
-    const uint64_t id = found.ids[index];
-    row = find_row(id);  // An earlier occurrence of the id may have created the row.
-    if (row != nullptr || !has_position_of(id) || !admit_row(id, admission)) continue;
-    row = get_record_row(create_record(RecordKind::kRow, id));
-    if (!initializes_rows) continue;
-    initializer_.fill_values(id, row);
+  if (new_ids.empty()) return;
+  std::array<ObtainedRecord, RowStore::kMaxBatchSize> records;
+  obtain_records(RecordKind::kRow, {new_ids.data(), new_ids.size()}, records.data());
+  for (size_t index = 0; index < new_ids.size(); ++index) {
+    float* row = *new_rows[index] = get_record_row(records[index].record);
+    // An earlier occurrence of the id may have created the row.
+    if (!records[index].is_new || !initializes_rows) continue;
+    initializer_.fill_values(new_ids[index], row);
     initializer_.fill_state(row + spec_.dim);
   }
 }
@@ -270,14 +274,32 @@ size_t RowTable::sweep_partition() {
   return examined_count;
 }
 
-void RowTable::import_record(RecordKind kind, uint64_t id, RowTime write_time, const std::byte* payload) {
-  const bool has_expired = (get_first_rank(write_time) | static_cast<uint32_t>(rows_.get_position(id))) < cutoff_;
-  if (has_expired || find_row(id) != nullptr) return;
-  if (kind == RecordKind::kPushCounter && find_live_record(push_counters_.get(), id) != nullptr) return;
-  std::byte* record = create_record(kind, id);
-  set_write_time(record, write_time);
-  std::memcpy(record + kRecordHeaderBytes, payload, get_record_bytes(kind) - kRecordHeaderBytes);
-  finish_batch();
+void RowTable::import_records(RecordKind kind, std::span<const ImportedRecord> records) {
+  // A batch is small beside a partition, so that one can end between any two.
+  const size_t batch_size = std::clamp<size_t>(16 * kKiB / get_record_bytes(kind), 1, RowStore::kMaxBatchSize);
+  const size_t payload_bytes = get_record_bytes(kind) - kRecordHeaderBytes;
+  std::array<uint64_t, RowStore::kMaxBatchSize> ids;
+  std::array<const ImportedRecord*, ids.size()> sources;
+  std::array<ObtainedRecord, ids.size()> destinations;
+  for (auto next = records.begin(); next != records.end();) {
+    size_t count = 0;
+    for (; next != records.end() && count < batch_size; ++next) {
+      if ((get_first_rank(next->write_time) | static_cast<uint32_t>(rows_.get_position(next->id))) < cutoff_) continue;
+      if (kind == RecordKind::kPushCounter && find_row(next->id) != nullptr) continue;
+      sources[count] = &*next;
+      ids[count++] = next->id;
+    }
+    if (count == 0) return;
+    obtain_store(kind).prepare_ordered_insertions(rows_.get_position(ids[count - 1]));
+    obtain_records(kind, std::span(ids).first(count), destinations.data());
+    for (size_t index = 0; index < count; ++index) {
+      const auto [record, is_new] = destinations[index];
+      if (!is_new) continue;
+      set_write_time(record, sources[index]->write_time);
+      std::memcpy(record + kRecordHeaderBytes, sources[index]->payload, payload_bytes);
+    }
+    finish_batch();
+  }
 }
 
 void RowTable::take_records(RowTable& whole, const Arc& arc) {

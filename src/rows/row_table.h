@@ -25,6 +25,12 @@ struct FoundRows {
   std::span<float*> rows;
 };
 
+struct ImportedRecord {
+  uint64_t id;
+  RowTime write_time;
+  const std::byte* payload;
+};
+
 /// What gradients do with an id that has no row.
 struct RowAdmission {
   uint32_t min_push_count = 1;
@@ -120,8 +126,8 @@ class RowTable {
   [[nodiscard]] bool has_position_of(uint64_t id) const {
     return !first_missing_position_ || rows_.get_position(id) < *first_missing_position_;
   }
-  /// Creates the record unless `id` has one. Invalidates all FoundRows.
-  void import_record(RecordKind kind, uint64_t id, RowTime write_time, const std::byte* payload);
+  /// Creates the records whose ids have none. It is fastest in ring order. Invalidates all FoundRows.
+  void import_records(RecordKind kind, std::span<const ImportedRecord> records);
   /// Moves the records in `arc` from `whole` to this table, which must be empty, and adopts its cutoff.
   void take_records(RowTable& whole, const Arc& arc);
 
@@ -132,8 +138,8 @@ class RowTable {
   [[nodiscard]] float* find_row(uint64_t id) const;
   [[nodiscard]] std::byte* find_live_record(const RowStore* store, uint64_t id) const;
   RowStore& obtain_store(RecordKind kind);
-  /// `id` must have no live record of `kind`. The payload of the result is uninitialized.
-  std::byte* create_record(RecordKind kind, uint64_t id);
+  /// Finds each id's live record of `kind`, or creates one with the current time and an uninitialized payload.
+  void obtain_records(RecordKind kind, std::span<const uint64_t> ids, ObtainedRecord* records);
   void erase_push_counter(uint64_t id);
   /// Counts the push to `id`, which has no row, and returns whether it creates the row.
   bool admit_row(uint64_t id, const RowAdmission& admission);

@@ -5,9 +5,17 @@
 
 namespace chainps {
 
-void StorePartition::rebuild_index(size_t entry_count) {
-  index_.reset_buckets(entry_count);
-  for_each_record([this](const std::byte* record, RingPosition position) { index_.insert_entry(position, record); });
+void StorePartition::rebuild_index(std::span<const PositionedRecord> records, size_t extra_count) {
+  index_.reset_buckets(records.size() + extra_count);
+  index_.fill_buckets(records);
+  Arc used = kNoPositions;
+  for (const PositionedRecord& entry : records) used = extend_arc(used, entry.position);
+  used_arc_ = used;
+}
+
+void StorePartition::make_room(size_t expected_count) {
+  if (!index_.has_room()) rebuild_index(list_unsorted_records(), /*extra_count=*/1);
+  records_.make_room(expected_count);
 }
 
 void StorePartition::erase_record(RingPosition position, uint64_t id) {
@@ -18,50 +26,82 @@ void StorePartition::erase_record(RingPosition position, uint64_t id) {
     index_.move_entry(get_buckets().find_slot(get_position_(last_id), last_id), record);
   }
   records_.remove_record(record);
-  if (index_.is_oversized(get_row_count())) rebuild_index(get_row_count());
+  if (index_.is_oversized(get_row_count())) rebuild_index();
 }
 
 void StorePartition::move_records(RingPosition boundary, StorePartition& upper) {
-  const size_t expected_count = get_row_count() / 2;
-  erase_records_if([&](const std::byte* record, RingPosition position) {
-    if (position < boundary) return false;
-    std::memcpy(upper.records_.append_record(expected_count), record, records_.get_record_bytes());
-    return true;
-  });
-  upper.rebuild_index(upper.get_row_count());
+  if (boundary > used_arc_.last) return;
+  std::vector<PositionedRecord> records = list_unsorted_records();
+  const auto is_lower = [boundary](const PositionedRecord& entry) { return entry.position < boundary; };
+  const auto lower_count = static_cast<size_t>(std::ranges::count_if(records, is_lower));
+
+  // Exchanging the misplaced records copies half of all, and needs no new chunks. The loops have no data-dependent
+  // branch, since half of those would be mispredicted.
+  std::vector<uint32_t> misplaced(records.size() + 1);
+  size_t misplaced_count = 0;
+  for (uint32_t index = 0; index < records.size(); ++index) {
+    misplaced[misplaced_count] = index;
+    misplaced_count += is_lower(records[index]) != (index < lower_count) ? 1 : 0;
+  }
+  const size_t pair_count = misplaced_count / 2;
+  const size_t record_bytes = records_.get_record_bytes();
+  for (size_t pair = 0; pair < pair_count; ++pair) {
+    constexpr size_t kPrefetchDistance = 4;
+    constexpr size_t kMaxPrefetchBytes = 512;
+    const size_t later_pair = std::min(pair + kPrefetchDistance, pair_count - 1);
+    for (const size_t offset : {later_pair, later_pair + pair_count}) {
+      prefetch_bytes(records[misplaced[offset]].record, std::min(record_bytes, kMaxPrefetchBytes));
+    }
+    PositionedRecord& first = records[misplaced[pair]];
+    PositionedRecord& second = records[misplaced[pair + pair_count]];
+    auto* words = reinterpret_cast<uint32_t*>(first.record);
+    std::swap_ranges(words, words + record_bytes / sizeof(uint32_t), reinterpret_cast<uint32_t*>(second.record));
+    std::swap(first.position, second.position);
+  }
+  const std::span<PositionedRecord> upper_records = std::span(records).subspan(lower_count);
+  const std::vector<std::byte*> copies = records_.move_tail(lower_count, upper.records_);
+  for (size_t index = 0; index < copies.size(); ++index) upper_records[index].record = copies[index];
+  rebuild_index(std::span(records).first(lower_count));
+  upper.rebuild_index(upper_records);
 }
 
 RingPosition StorePartition::choose_boundary() const {
-  Arc used{UINT64_MAX, 0};
-  for_each_record([&](const std::byte* /*record*/, RingPosition position) {
-    used = {std::min(used.first, position), std::max(used.last, position)};
-  });
-  const uint64_t margin = (used.last - used.first) / 4;
-  const RingPosition high = used.last - margin;
+  const uint64_t margin = (used_arc_.last - used_arc_.first) / 4;
+  const RingPosition high = used_arc_.last - margin;
   // Clears the bits below the highest one in which the ends of the middle half differ.
-  return high & -std::bit_floor((used.first + margin) ^ high);
+  return high & -std::bit_floor((used_arc_.first + margin) ^ high);
+}
+
+std::vector<PositionedRecord> StorePartition::list_unsorted_records() const {
+  std::vector<PositionedRecord> records(get_row_count());
+  PositionedRecord* next = records.data();
+  for_each_record([&](std::byte* record, RingPosition position) { *next++ = {position, record}; });
+  return records;
 }
 
 std::vector<PositionedRecord> StorePartition::list_records() const {
-  std::vector<PositionedRecord> unsorted;
-  unsorted.reserve(get_row_count());
-  for_each_record([&](std::byte* record, RingPosition position) { unsorted.push_back({position, record}); });
+  std::vector<PositionedRecord> unsorted = list_unsorted_records();
   if (std::ranges::is_sorted(unsorted, {}, &PositionedRecord::position)) return unsorted;
 
   // A bucket sort, since positions are uniform. A comparison sort would take a third of a copy's time.
-  const auto [lowest, highest] = std::ranges::minmax(unsorted, {}, &PositionedRecord::position);
-  const auto shift = static_cast<uint32_t>(std::bit_width((highest.position - lowest.position) / unsorted.size()));
-  const auto get_bin = [shift, first = lowest.position](RingPosition position) { return (position - first) >> shift; };
-  std::vector<uint32_t> offsets(get_bin(highest.position) + 1);
+  const auto shift = static_cast<uint32_t>(std::bit_width((used_arc_.last - used_arc_.first) / unsorted.size() / 4));
+  const auto get_bin = [shift, first = used_arc_.first](RingPosition position) { return (position - first) >> shift; };
+  std::vector<uint32_t> offsets(get_bin(used_arc_.last) + 1);
   for (const PositionedRecord& entry : unsorted) ++offsets[get_bin(entry.position)];
+  // Users choose the ids, and so can make the positions cluster.
+  constexpr uint32_t kMaxBinCount = 32;
+  if (std::ranges::max(offsets) > kMaxBinCount) {
+    std::ranges::sort(unsorted, {}, &PositionedRecord::position);
+    return unsorted;
+  }
   std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
   std::vector<PositionedRecord> sorted(unsorted.size());
   for (const PositionedRecord& entry : unsorted) sorted[offsets[get_bin(entry.position)]++] = entry;
-  uint32_t start = 0;
-  for (const uint32_t end : offsets) {
-    if (end - start > 1)
-      std::ranges::sort(sorted.begin() + start, sorted.begin() + end, {}, &PositionedRecord::position);
-    start = end;
+  // An insertion sort orders each bin. Most have at most one record.
+  for (size_t next = 1; next < sorted.size(); ++next) {
+    for (size_t index = next; index > 0 && sorted[index].position < sorted[index - 1].position; --index) {
+      std::swap(sorted[index], sorted[index - 1]);
+    }
   }
   return sorted;
 }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "rows/row_array.h"
@@ -8,14 +10,14 @@
 
 namespace chainps {
 
-struct PositionedRecord {
-  RingPosition position;
+struct ObtainedRecord {
   std::byte* record;
+  bool is_new;  // Then only its id is initialized.
 };
 
 /// The records of one table in a short arc of the ring, and their index. It is small enough that any operation on all
 /// its records fits in one loop iteration.
-class StorePartition {
+class alignas(kCacheLineBytes) StorePartition {
  public:
   StorePartition(TableId table, size_t record_bytes, MemorySource& memory)
       : index_(memory), records_(record_bytes, memory), get_position_(table) {}
@@ -29,14 +31,26 @@ class StorePartition {
 
   void prefetch_end() const { records_.prefetch_end(); }
 
-  /// `id` must be absent. Only the id of the returned record is initialized. No other record moves.
-  std::byte* insert_record(RingPosition position, uint64_t id) {
-    if (!index_.has_room()) rebuild_index(get_row_count() + 1);
+  [[nodiscard]] uint64_t get_version() const { return version_; }
+  void set_version(uint64_t version) { version_ = version; }
+
+  /// Finds or inserts the record, whose probe sequence has reached `bucket`. Returns null if that needs make_room().
+  /// No other record moves.
+  [[gnu::always_inline]] ObtainedRecord try_obtain_record(const IndexBucket* bucket, RingPosition position,
+                                                          uint64_t id) {
+    const BucketSpan::Slot slot = get_buckets().find_slot_from(bucket, position, id);
+    if (slot.is_found()) return {slot.bucket->get_record(slot.index)};
+    if (!index_.has_room() || !records_.has_room()) return {};
     std::byte* record = records_.append_record();
     std::memcpy(record, &id, sizeof(id));
-    index_.insert_entry(position, record);
-    return record;
+    index_.insert_entry(slot.bucket, position, record);
+    used_arc_ = extend_arc(used_arc_, position);
+    return {record, true};
   }
+  /// Allocates the memory for one more record, which must be inserted next. It is sized for `expected_count` in total.
+  void make_room(size_t expected_count);
+  /// Sizes the index of an empty partition.
+  void reserve_index(size_t row_count) { index_.reset_buckets(RowIndex::scale_to_mean_load(row_count)); }
 
   /// `id` must be present.
   void erase_record(RingPosition position, uint64_t id);
@@ -47,14 +61,19 @@ class StorePartition {
     const size_t previous_count = get_row_count();
     records_.remove_records_if(
         [&](const std::byte* record) { return predicate(record, get_position_(read_record_id(record))); });
-    if (get_row_count() != previous_count) rebuild_index(get_row_count());
+    if (get_row_count() != previous_count) rebuild_index();
   }
 
   /// Moves the records from position `boundary` on to the empty partition `upper`.
   void move_records(RingPosition boundary, StorePartition& upper);
-  /// Returns a position near the middle of the records, with as many trailing zeros as possible. At least one record
-  /// is on each side of it, if there are two.
+  /// Returns a position near the middle of the records, with as many trailing zeros as possible. There must be two.
   [[nodiscard]] RingPosition choose_boundary() const;
+  /// Returns a position after all records and at most `position` that is about as well aligned, if there is one.
+  [[nodiscard]] std::optional<RingPosition> find_boundary_before(RingPosition position) const {
+    if (position <= used_arc_.last || get_row_count() == 0) return std::nullopt;
+    const uint64_t alignment = std::bit_floor(position ^ used_arc_.last);
+    return alignment > used_arc_.last - used_arc_.first ? std::optional(position & -alignment) : std::nullopt;
+  }
 
   /// Calls `visitor(record, position)` with each record.
   template <class Visitor>
@@ -65,8 +84,19 @@ class StorePartition {
   [[nodiscard]] std::vector<PositionedRecord> list_records() const;
 
  private:
-  void rebuild_index(size_t entry_count);
+  static constexpr Arc kNoPositions{UINT64_MAX, 0};
 
+  static Arc extend_arc(const Arc& arc, RingPosition position) {
+    return {std::min(arc.first, position), std::max(arc.last, position)};
+  }
+  void rebuild_index() { rebuild_index(list_unsorted_records()); }
+  /// `records` are all those of the partition.
+  void rebuild_index(std::span<const PositionedRecord> records, size_t extra_count = 0);
+  /// In the order of the array.
+  [[nodiscard]] std::vector<PositionedRecord> list_unsorted_records() const;
+
+  uint64_t version_ = 0;
+  Arc used_arc_ = kNoPositions;  // Contains all records, and those erased since the index was rebuilt.
   RowIndex index_;
   RowArray records_;
   PositionFunction get_position_;

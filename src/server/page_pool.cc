@@ -111,7 +111,9 @@ void PagePool::deallocate_extents(std::span<const std::span<std::byte>> blocks, 
     byte_count += freed_.back().size;
   }
   counter -= byte_count;
-  work_available_.notify_one();
+  // Waking the maintenance thread costs the caller far more than coalescing a few extents.
+  if (freed_.size() <= kCoalesceBatchSize) coalesce_freed_extents();
+  if (!freed_.empty() || has_surplus_pages() || has_surplus_gaps()) work_available_.notify_one();
 }
 
 void PagePool::set_prefault_hint(size_t total_bytes) {

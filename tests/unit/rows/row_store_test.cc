@@ -16,7 +16,7 @@ class RowStoreTest : public testing::TestWithParam<size_t> {
  protected:
   void insert_id(uint64_t id) {
     if (!ids_.emplace(get_ring_position(kStoreTable, id), id).second) return;
-    set_write_time(store_.insert_record(id), static_cast<RowTime>(id));
+    set_write_time(store_.obtain_record(id).record, static_cast<RowTime>(id));
     store_.divide_full_partitions();
   }
 
@@ -71,6 +71,40 @@ TEST_P(RowStoreTest, TakesRowsInEitherRingOrder) {
   const auto middle = ordered_ids.lower_bound(UINT64_MAX / 2);
   for (auto entry = middle; entry != ordered_ids.end(); ++entry) insert_id(entry->second);
   for (auto entry = middle; entry != ordered_ids.begin();) insert_id((--entry)->second);
+  check_store(store_);
+}
+
+TEST_P(RowStoreTest, OrderedInsertionsDivideNoPartition) {
+  for (uint64_t id = 0; id < get_id_count(); ++id) ids_[get_ring_position(kStoreTable, id)] = id;
+  std::vector<std::byte*> records;
+  for (const auto& [position, id] : ids_) {
+    store_.prepare_ordered_insertions(position);
+    set_write_time(records.emplace_back(store_.obtain_record(id).record), static_cast<RowTime>(id));
+  }
+  check_store(store_);
+  EXPECT_EQ(store_.get_allocated_bytes(), memory_.get_allocated_bytes());
+  EXPECT_LE(store_.get_allocated_bytes(), get_id_count() * (GetParam() + GetParam() / 16 + 16));
+  auto record = records.begin();
+  for (const auto& [position, id] : ids_) {
+    ASSERT_EQ(store_.find_record(id), *record++);
+    ASSERT_LE(store_.view_partition(position).rows.get_row_count(), get_id_count() / 8);
+  }
+}
+
+TEST_P(RowStoreTest, ABatchInsertsARepeatedIdOnce) {
+  std::array<uint64_t, RowStore::kMaxBatchSize> ids{};
+  std::array<ObtainedRecord, ids.size()> records{};
+  uint64_t counter = 0;
+  for (uint64_t first_id = 0; first_id < get_id_count(); first_id += ids.size() / 2) {
+    for (uint64_t& id : ids) id = first_id + mix_bits(++counter) % ids.size();
+    store_.obtain_records(ids, records.data());
+    for (size_t index = 0; index < ids.size(); ++index) {
+      ASSERT_EQ(records[index].is_new, ids_.emplace(get_ring_position(kStoreTable, ids[index]), ids[index]).second);
+      ASSERT_EQ(records[index].record, store_.find_record(ids[index]));
+      set_write_time(records[index].record, static_cast<RowTime>(ids[index]));
+    }
+    store_.divide_full_partitions();
+  }
   check_store(store_);
 }
 
