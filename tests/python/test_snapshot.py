@@ -197,7 +197,7 @@ def test_export_refuses_bad_options_and_keeps_foreign_shards(saved_model, tmp_pa
 
 @pytest.mark.parametrize(
     "directory",
-    ["cluster/format_1/checkpoint", "python/job_of_version_0_3/checkpoint"],
+    ["cluster/format_1/checkpoint", "python/job_of_version_0_2/checkpoint", "python/job_of_version_0_3/checkpoint"],
 )
 def test_checkpoint_and_export_of_an_earlier_release_equal_its_restore(directory):
     checkpoint = TESTS_DIRECTORY / directory
