@@ -22,16 +22,24 @@ std::span<Element> allocate_array(Buffer& storage, size_t count) {
   return {reinterpret_cast<Element*>(storage.data()), count};
 }
 
-/// Calls `visitor` with the index and the CallRow of each id from `first` to `end`, counted across all parts.
+/// Consecutive ids of one part.
+struct IdRun {
+  std::span<const uint64_t> ids;
+  uint32_t part_index;
+  uint32_t first_id_index;  // In the part.
+  size_t first_index;       // Counted across all parts.
+};
+
+/// Calls `visitor` with the runs of the ids from `first` to `end`, counted across all parts.
 template <class Visitor>
-void for_each_id(std::span<const RowPartition::Part> parts, size_t first, size_t end, const Visitor& visitor) {
+void for_each_id_run(std::span<const RowPartition::Part> parts, size_t first, size_t end, const Visitor& visitor) {
   size_t offset = 0;
-  for (uint32_t part_index = 0; offset < end; ++part_index) {
+  for (uint32_t part_index = 0; offset < end; offset += parts[part_index++].ids.size()) {
     const std::span<const uint64_t> ids = parts[part_index].ids;
-    const size_t part_end = std::min(end, offset + ids.size());
-    for (size_t index = std::max(first, offset); index < part_end; ++index)
-      visitor(index, CallRow{ids[index - offset], part_index, static_cast<uint32_t>(index - offset)});
-    offset += ids.size();
+    const size_t start = std::max(first, offset);
+    const size_t stop = std::min(end, offset + ids.size());
+    if (start >= stop) continue;
+    visitor(IdRun{ids.subspan(start - offset, stop - start), part_index, static_cast<uint32_t>(start - offset), start});
   }
 }
 
@@ -45,14 +53,14 @@ std::vector<uint32_t> sort_by_range(const RangeIndex& ranges, std::span<const Ro
   const std::span range_indexes = allocate_array<uint32_t>(storage, rows.size());
   const auto run_pass = [&](const auto& visitor) {
     run_parallel(pool, task_count, [&](size_t task) {
-      for_each_id(parts, rows.size() * task / task_count, rows.size() * (task + 1) / task_count,
-                  std::bind_front(visitor, &cursors[task * stride]));
+      for_each_id_run(parts, rows.size() * task / task_count, rows.size() * (task + 1) / task_count,
+                      [&](const IdRun run) { visitor(run, &range_indexes[run.first_index], &cursors[task * stride]); });
     });
   };
 
-  run_pass([&](uint32_t* counts, size_t index, const CallRow& row) {
-    const RingPosition position = get_ring_position(parts[row.part_index].section.table, row.id);
-    ++counts[range_indexes[index] = ranges.find_range_index(position)];
+  run_pass([&](const IdRun run, uint32_t* __restrict indexes, uint32_t* __restrict counts) {
+    const PositionFunction get_position(parts[run.part_index].section.table);
+    for (const uint64_t id : run.ids) ++counts[*indexes++ = ranges.find_range_index(get_position(id))];
   });
   std::vector<uint32_t> starts(range_count + 1);
   uint32_t start = 0;
@@ -61,7 +69,14 @@ std::vector<uint32_t> sort_by_range(const RangeIndex& ranges, std::span<const Ro
       start += std::exchange(cursors[task * stride + range_index], start);
     starts[range_index + 1] = start;
   }
-  run_pass([&](uint32_t* next, size_t index, const CallRow& row) { rows[next[range_indexes[index]]++] = row; });
+  run_pass([output = rows.data()](const IdRun run, const uint32_t* __restrict indexes, uint32_t* __restrict next) {
+    constexpr size_t kPrefetchDistance = 8;  // The processor's own prefetcher cannot follow so many sequences.
+    for (uint32_t id_index = run.first_id_index; const uint64_t id : run.ids) {
+      CallRow* const row = output + next[*indexes++]++;
+      __builtin_prefetch(row + kPrefetchDistance, /*rw=*/1);
+      *row = {id, run.part_index, id_index++};
+    }
+  });
   return starts;
 }
 
@@ -103,20 +118,6 @@ class DuplicateFinder {
 };
 
 }  // namespace
-
-RowSlice RowSlice::take_rows(size_t row_count) {
-  const auto end_row_index = static_cast<uint32_t>(first_row_index + row_count);
-  const size_t duplicate_count =
-      std::ranges::lower_bound(duplicates, end_row_index, {}, &DuplicateId::row_index) - duplicates.begin();
-  const RowSlice prefix{arc, rows.first(row_count), duplicates.first(duplicate_count), first_row_index};
-  *this = {arc, rows.subspan(row_count), duplicates.subspan(duplicate_count), end_row_index};
-  return prefix;
-}
-
-RowSlice RowSlice::take_part() {
-  if (rows.back().part_index == get_part_index()) return take_rows(rows.size());
-  return take_rows(std::ranges::upper_bound(rows, get_part_index(), {}, &CallRow::part_index) - rows.begin());
-}
 
 RowPartition::RowPartition(const RangeIndex& ranges, std::span<const Part> parts, ThreadPool* pool)
     : parts_(parts.begin(), parts.end()) {

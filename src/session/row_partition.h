@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "session/range_index.h"
@@ -37,9 +38,19 @@ struct RowSlice {
   uint32_t first_row_index = 0;             // Among the rows of the range.
 
   /// Removes the first `row_count` rows, and returns them.
-  RowSlice take_rows(size_t row_count);
+  RowSlice take_rows(size_t row_count) {
+    const auto end_row_index = static_cast<uint32_t>(first_row_index + row_count);
+    const size_t duplicate_count =
+        std::ranges::lower_bound(duplicates, end_row_index, {}, &DuplicateId::row_index) - duplicates.begin();
+    return {arc, std::exchange(rows, rows.subspan(row_count)).first(row_count),
+            std::exchange(duplicates, duplicates.subspan(duplicate_count)).first(duplicate_count),
+            std::exchange(first_row_index, end_row_index)};
+  }
   /// The same for the rows of the first part.
-  RowSlice take_part();
+  RowSlice take_part() {
+    if (rows.back().part_index == get_part_index()) return take_rows(rows.size());
+    return take_rows(std::ranges::upper_bound(rows, get_part_index(), {}, &CallRow::part_index) - rows.begin());
+  }
   [[nodiscard]] uint32_t get_part_index() const { return rows.front().part_index; }
   /// Returns the index in `rows`.
   [[nodiscard]] size_t find_row(const DuplicateId& duplicate) const { return duplicate.row_index - first_row_index; }
