@@ -95,9 +95,13 @@ def fill_tables(cluster: chainps.LocalCluster, arguments: argparse.Namespace) ->
                 table.push(ids, gradients[: len(ids)])
 
 
-def read_cpu_seconds(pids: list[int]) -> float:
-    fields = [Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in pids]
-    return sum(int(process[11]) + int(process[12]) for process in fields) / os.sysconf("SC_CLK_TCK")
+def read_thread_cpu_seconds(pids: list[int]) -> dict[Path, float]:
+    seconds = {}
+    for path in itertools.chain.from_iterable(Path(f"/proc/{pid}/task").glob("*/stat") for pid in pids):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The thread has ended.
+            fields = path.read_text().rsplit(")", 1)[1].split()
+            seconds[path] = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+    return seconds
 
 
 def read_peak_resident_bytes(pid: int) -> int:
@@ -121,22 +125,23 @@ def measure_trainers(cluster: chainps.LocalCluster, arguments: argparse.Namespac
             pipes.append((trainer.stdin, trainer.stdout))
         if any(output.readline() != b"ready\n" for _, output in pipes):
             return "failed"
-        server_cpu_s = -read_cpu_seconds(pids)
+        start_cpu_s = read_thread_cpu_seconds(pids)
         for trainer_input, _ in pipes:
             trainer_input.write(b"\n")
         if victim is not None:
             time.sleep(arguments.seconds / 3)
             cluster.kill_node(victim["name"])
         results = [json.loads(output.readline()) for _, output in pipes]
-        server_cpu_s += read_cpu_seconds(pids)
+        cpu_s = [seconds - start_cpu_s.get(path, 0) for path, seconds in read_thread_cpu_seconds(pids).items()]
 
     total = {key: sum(result[key] for result in results) for key in results[0]}
     rows_per_s = sum(result["rows"] / result["seconds"] for result in results)
     step_ms, pull_ms, build_ms = (1e3 * total[key] / total["steps"] for key in ("seconds", "pull_s", "build_s"))
     return (
-        f"{rows_per_s / 1e6:.2f} Mrows/s, {rows_per_s * arguments.dim * 8 / 1e9:.2f} GB/s; step {step_ms:.1f} ms "
+        f"{rows_per_s / 1e6:.2f} Mrows/s, {rows_per_s * arguments.dim * 8 / 1e9:.2f} GB/s; step {step_ms:.2f} ms "
         f"(pull {pull_ms:.1f}, build {build_ms:.1f}, max {1e3 * max(result['max_step_s'] for result in results):.0f}); "
-        f"ns/row: client {1e9 * total['cpu_s'] / total['rows']:.0f}, servers {1e9 * server_cpu_s / total['rows']:.0f}; "
+        f"ns/row: client {1e9 * total['cpu_s'] / total['rows']:.0f}, servers {1e9 * sum(cpu_s) / total['rows']:.0f}; "
+        f"busiest server thread {max(cpu_s) * len(results) / total['seconds']:.0%}; "
         f"retries {total['retries']:.0f}; server peak {max(map(read_peak_resident_bytes, pids)) / 1e9:.2f} GB; "
         f"new maps {cluster.get_status()['map_version'] - status['map_version']}"
     )

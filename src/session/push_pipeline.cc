@@ -20,7 +20,6 @@ constexpr size_t kMinRangeFragmentWindow = 2;
 /// The windows of dozens of pushes must fit a head's queue. It refuses the excess, whose retries would take the
 /// bandwidth of the push that has its turn.
 constexpr size_t kMaxRangeFragmentWindow = 8;
-constexpr size_t kMinBulkPushBytes = 2 * kMiB;
 constexpr uint64_t kPlaceholderTag = UINT32_MAX;
 
 bool have_equal_arcs(const Buffer& first, const Buffer& second) {
@@ -195,7 +194,7 @@ void PushPipeline::send_push(Push& push) {
   for (const Buffer& fragment : push.fragments) router_.get_tables().update_fragment(fragment);
   size_t byte_count = 0;
   for (const Buffer& fragment : push.fragments) byte_count += fragment.size();
-  if (byte_count >= kMinBulkPushBytes && !push.bulk_transfer) push.bulk_transfer.emplace(router_);
+  if (byte_count >= kMinLargeCallBytes && !push.bulk_transfer) push.bulk_transfer.emplace(router_);
   // Only a head that receives a fragment directly can merge it.
   std::optional<Router::Batch> batch;
   if (atomicity_ == Atomicity::kPush) batch.emplace(router_);

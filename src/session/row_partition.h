@@ -17,6 +17,9 @@ class ThreadPool;
 /// cache from one pass over it to the next. See journal/large-calls.md.
 inline constexpr size_t kRowRequestBytes = Buffer::kBlockBytes;
 
+/// A smaller call stays on one thread, because handing it over would cost more CPU time than it saves latency.
+inline constexpr size_t kMinLargeCallBytes = 4 * kMiB;
+
 /// A distinct id of a call. A part is the call's share of one table.
 struct CallRow {
   uint64_t id;
@@ -91,11 +94,10 @@ class RowPartition {
 /// Whether a call with these PullParts or PushParts takes long enough to gain from several threads.
 template <class Part>
 bool is_large_call(const std::vector<Part>& parts) {
-  constexpr size_t kMinByteCount = 4 * kMiB;
   constexpr size_t kBytesPerId = 64;  // Sorting and sending an id costs as much as copying these.
   size_t byte_count = 0;
   for (const Part& part : parts) byte_count += part.ids.size() * (kBytesPerId + part.table->spec.dim * sizeof(float));
-  return byte_count >= kMinByteCount;
+  return byte_count >= kMinLargeCallBytes;
 }
 
 }  // namespace chainps
