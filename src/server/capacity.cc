@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/containers.h"
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/log.h"
@@ -89,10 +90,17 @@ uint64_t count_other_file_bytes(const ClusterFile& cluster, const DataDirectoryL
 }  // namespace
 
 uint32_t count_file_system_servers(const ClusterMap& map, const ServerInfo& server) {
-  return 1 + std::ranges::count_if(map.servers, [&](const ServerRecord& record) {
-           return record.is_available() && record.info.file_system_id == server.file_system_id &&
-                  !server.has_files_of(record.info);
-         });
+  std::vector<const ServerInfo*> users = {&server};
+  for (const ServerRecord& record : map.servers) {
+    const ServerInfo& info = record.info;
+    if (info.file_system_id != server.file_system_id) continue;
+    const bool is_expected = record.is_available() || contains_value(map.ring, info.id);
+    const auto has_same_directory = [&](const ServerInfo* user) {
+      return user->has_files_of(info) || info.has_files_of(*user);
+    };
+    if (is_expected && std::ranges::none_of(users, has_same_directory)) users.push_back(&info);
+  }
+  return users.size();
 }
 
 DiskDemand measure_disk_demand(const ServerNode& node, const ServerInfo& server) {

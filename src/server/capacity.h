@@ -10,11 +10,12 @@ namespace chainps {
 
 /// What one thread of a server knows about the use of its disk.
 struct DiskDemand {
-  uint32_t server_count = 1;   // The available servers of the cluster on its file system, with itself.
+  uint32_t server_count = 1;   // See count_file_system_servers().
   uint64_t unsaved_bytes = 0;  // What the thread would write at a stop, beyond the files that this replaces.
 };
 
-/// Returns the number of data directories of available servers on the file system of `server`, with its own.
+/// Returns the number of data directories on the file system of `server`, with its own. Those of absent servers count,
+/// or the first to restart would take the replicas of the others, and be too full to hand them back.
 uint32_t count_file_system_servers(const ClusterMap& map, const ServerInfo& server);
 
 /// Call it on the thread of `node`.

@@ -118,6 +118,7 @@ class ServerProcess::State {
     directory_->get_options().add_predecessors(info);
     capacity_.emplace(options.capacity, options.cluster, *directory_, memory_);
     info.file_system_id = capacity_->get_file_system_id();
+    capacity_->update_limits({count_file_system_servers(directory_->get_configuration().map, info)});
     id_ = info.id;
     info_ = info;
     share_worker_.emplace(options.cluster, info.thread_count);

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 import re
 import signal
 import time
@@ -250,6 +251,20 @@ def test_servers_on_one_file_system_share_its_space(namespace_cluster, has_perio
     assert min(list_memory_limits(cluster.get_status())) > 19 << 20
 
 
+def test_first_servers_to_restart_leave_the_shares_of_the_stopped_ones(namespace_cluster):
+    cluster = namespace_cluster
+    configure_shared_disk(cluster, 240)
+    start_and_create_table(cluster)
+    ids = fill_to_limit(cluster)
+    stop_servers(cluster, signal.SIGINT, cluster.servers)
+    cluster.start_nodes(*cluster.servers[:4])
+    status = cluster.wait_for_status(lambda status: len(list_servers(status, "serving")) == 4)
+    assert max(list_memory_limits(status)) < 21 << 20
+    cluster.start_nodes(*cluster.servers[4:])
+    check_rows(cluster, ids)
+    wait_until_settled(cluster)
+
+
 def test_full_server_has_space_for_local_checkpoints_a_stop_and_a_restart(namespace_cluster):
     cluster = namespace_cluster
     directory = cluster.directory / "disk"
@@ -417,14 +432,20 @@ def test_removal_needs_no_accepted_loss_for_a_rebuilt_range(namespace_cluster):
     cluster = namespace_cluster
     start_on_disks(cluster)
     stop_servers(cluster, signal.SIGINT, cluster.servers)
-    cluster.start_nodes(*cluster.servers[2:])
+    # A server that stops a moment before the others leaves its chains, whose last two members must not both stay away.
+    status = cluster.wait_for_status(lambda status: len(list_servers(status, "stopped")) == 6)
+    names = {server["id"]: server["name"] for server in status["servers"]}
+    chains = [{names[member] for member in entry["members"]} for entry in status["ranges"]]
+    neighbours = map(set, itertools.pairwise(names[server] for server in status["ring"]))
+    absent_names = next(pair for pair in neighbours if not any(chain <= pair for chain in chains))
+    cluster.start_nodes(*set(cluster.servers) - absent_names)
 
     def are_rebuilds_complete(status):
         is_rebuilt = ["rebuilt on" in entry["stall_reason"] for entry in status["ranges"] if entry["stall_reason"]]
         return len(list_servers(status, "serving")) == 4 and any(is_rebuilt) and all(is_rebuilt)
 
     cluster.wait_for_status(are_rebuilds_complete)
-    cluster.run_command("remove", *cluster.servers[:2])
+    cluster.run_command("remove", *absent_names)
     check_rows(cluster)
 
 
