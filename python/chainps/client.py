@@ -10,7 +10,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import NoReturn, Protocol, Self, TypeAlias, cast
+from typing import NoReturn, Protocol, Self, SupportsFloat, TypeAlias, cast
 
 from numpy.typing import ArrayLike
 
@@ -18,6 +18,7 @@ from chainps import _native
 from chainps._arguments import (
     Value,
     check_type,
+    convert_float,
     convert_integer,
     convert_step,
     convert_string,
@@ -369,6 +370,15 @@ class Client:
             self._native.sync(self._run_deferred_writes(timeout))
             for handler in list(self._sync_handlers):
                 handler()
+
+    def report_metrics(self, /, **values: SupportsFloat) -> None:
+        """Shows numbers such as `loss=...` in `chainps status --workers` and the servers' metrics. It does not block.
+
+        The mean of each name travels with the worker's next report. Of a shared session, only local rank 0 counts.
+        """
+        self._native.report_metrics(
+            {convert_string("a metric's name", name): convert_float(name, value) for name, value in values.items()}
+        )
 
     def forget_timed_out_pushes(self) -> None:
         """Permits pushes without a step again after a timeout or Ctrl-C. The caller must not repeat the earlier push.

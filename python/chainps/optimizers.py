@@ -13,9 +13,13 @@ from chainps.errors import ArgumentTypeError, InvalidArgumentError
 
 @dataclasses.dataclass(frozen=True)
 class Optimizer(abc.ABC):
-    """The update rule of a table. A push may override `lr`."""
+    """The update rule of a table. A push may override `lr`.
+
+    With `max_gradient_norm`, a push fails as a whole if the gradient of any row has a larger L2 norm.
+    """
 
     lr: float = 0.01
+    max_gradient_norm: float | None = dataclasses.field(default=None, kw_only=True)
 
     @abc.abstractmethod
     def _to_native(self) -> _native.Optimizer: ...
@@ -113,7 +117,12 @@ def shorten_float(value: float) -> float:
 
 
 def describe_optimizer(native: _native.Optimizer) -> Optimizer:
-    """The inverse of `Optimizer._to_native`."""
+    """The inverse of `convert_optimizer`."""
+    limit = shorten_float(native.max_gradient_norm) or None
+    return dataclasses.replace(_describe_update_rule(native), max_gradient_norm=limit)
+
+
+def _describe_update_rule(native: _native.Optimizer) -> Optimizer:
     lr, eps, accumulator, decay = map(
         shorten_float, (native.learning_rate, native.epsilon, native.initial_accumulator, native.weight_decay)
     )
@@ -131,4 +140,9 @@ def describe_optimizer(native: _native.Optimizer) -> Optimizer:
 
 
 def convert_optimizer(optimizer: Optimizer) -> _native.Optimizer:
-    return check_type("optimizer", optimizer, Optimizer, "an optimizer such as chainps.SGD(lr=0.1)")._to_native()
+    native = check_type("optimizer", optimizer, Optimizer, "an optimizer such as chainps.SGD(lr=0.1)")._to_native()
+    if optimizer.max_gradient_norm is not None:
+        native.max_gradient_norm = convert_float("max_gradient_norm", optimizer.max_gradient_norm)
+        if not native.max_gradient_norm > 0:
+            raise InvalidArgumentError(f"max_gradient_norm must be positive or None, got {optimizer.max_gradient_norm}")
+    return native

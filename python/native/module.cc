@@ -299,6 +299,7 @@ void bind_tables(py::module_& module) {
       .def_readonly("l1", &Optimizer::l1)
       .def_readonly("l2", &Optimizer::l2)
       .def_readonly("beta", &Optimizer::beta)
+      .def_readwrite("max_gradient_norm", &Optimizer::max_gradient_norm)
       .def_readwrite("weight_decay", &Optimizer::weight_decay)
       .def_readwrite("weight_decay_mode", &Optimizer::weight_decay_mode);
   py::class_<TableAlteration>(module, "TableAlteration")
@@ -371,6 +372,7 @@ void bind_client(py::module_& module) {
       .def("close", &Client::close, WithoutGil())
       .def("set_min_default_step", &Client::set_min_default_step)
       .def("forget_timed_out_pushes", &Client::forget_timed_out_pushes)
+      .def("report_metrics", &Client::report_metrics)
       .def("get_worker_hash", &Client::get_worker_hash)
       .def("get_last_step", &Client::get_last_step);
 }

@@ -67,10 +67,10 @@ Buffer merge_fragments(const std::vector<Buffer>& fragments) {
   return entry;
 }
 
-/// Weight decay and admission count pushes, so they tell a sum from its terms.
+/// Weight decay and admission count pushes, and a limit of the norm applies to each, so they tell a sum from its terms.
 bool is_linear_in_gradients(const TableSpec& spec) {
   return spec.optimizer.kind == OptimizerKind::kSgd && spec.optimizer.weight_decay == 0 &&
-         spec.row_policy.min_push_count == 1;
+         spec.optimizer.max_gradient_norm == 0 && spec.row_policy.min_push_count == 1;
 }
 
 /// Whether the client permits merging, and `request` has only gradients of linear tables.

@@ -14,13 +14,10 @@ class KnownTables {
   [[nodiscard]] const TableRecord* find_table(TableId table) const;
   /// Makes the gradients of a kStage request name the latest definitions, and their default learning rates.
   void update_fragment(const Buffer& fragment) const;
-  /// Returns kInvalidArgument if a gradient of the kStage request exceeds the max_gradient_norm of its table.
-  [[nodiscard]] Status check_gradient_norms(const Buffer& fragment) const;
 
  private:
   std::map<TableId, TableRecord> tables_;
   bool has_altered_table_ = false;
-  bool has_norm_limit_ = false;
 };
 
 }  // namespace chainps

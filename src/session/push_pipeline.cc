@@ -121,24 +121,7 @@ void PushPipeline::advance_window() {
   }
   is_advancing_ = false;
 
-  while (can_send_next_push() && apply_guard(pushes_[sent_count_])) {
-    if (try_refuse_gradients(pushes_[sent_count_])) return advance_window();
-    send_push(pushes_[sent_count_++]);
-  }
-}
-
-// Invariant: no range stages a gradient above the limit of the definition that its section names. A head refuses an
-// earlier definition than its own, and the push then passes this check again with the later one.
-bool PushPipeline::try_refuse_gradients(Push& push) {
-  for (const Buffer& fragment : push.fragments) {
-    Status status = router_.get_tables().check_gradient_norms(fragment);
-    if (status.is_ok()) continue;
-    CHAINPS_CHECK(push.sequence == 0);
-    push.outcome = std::move(status);
-    push.fragments.clear();
-    return true;
-  }
-  return false;
+  while (can_send_next_push() && apply_guard(pushes_[sent_count_])) send_push(pushes_[sent_count_++]);
 }
 
 void PushPipeline::cancel_pushes_after_failure() {

@@ -65,7 +65,6 @@ class PushPipeline {
   /// Returns false if `push` must wait for the row of its guard.
   bool apply_guard(Push& push);
   void handle_guard_verification(const Status& status);
-  bool try_refuse_gradients(Push& push);
   void send_push(Push& push);
   /// Sends the fragment that takes the turn of the one at `index`.
   void send_next_fragment(Push& push, size_t index);

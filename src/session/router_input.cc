@@ -212,8 +212,6 @@ void Router::adopt_definition(PendingRequest& request, const TableRecord& table)
   const bool is_atomic = (get_header<RequestHeader>(request.frame).flags & kApplyOnArrival) == 0;
   if (is_atomic && !is_bug_seeded("push_mixes_definitions"))
     return fail_request(request, {StatusCode::kConflict, "the table has a later definition"});
-  if (const Status status = tables_.check_gradient_norms(request.frame); !status.is_ok())
-    return fail_request(request, status);
   request.frame = Buffer::copy_from(request.frame.get_bytes());  // The transport may still hold it.
   tables_.update_fragment(request.frame);
   if (request.is_in_flight()) transmit_request(request);

@@ -114,9 +114,10 @@ def test_each_alert_fires_only_on_its_condition(tmp_path, alert, changes):
     run_promtool("test", "rules", test_file)
 
 
-@require_program("prometheus")
-def test_prometheus_discovers_the_servers_and_shows_a_crash(cluster, tmp_path, start_process, reserve_ports):
-    cluster.start()
+@pytest.fixture
+def has_result(cluster, tmp_path, start_process, reserve_ports):
+    """Starts the cluster and a Prometheus, and evaluates queries there."""
+    cluster.start("--checkpoint-interval", 1)
     configuration = (DEPLOY_DIRECTORY / "prometheus.yml").read_text().replace("5s", "1s")
     for letter, manager in zip("abc", cluster.get_status()["managers"], strict=True):
         configuration = configuration.replace(f"manager-{letter}:7101", manager["metrics_address"])
@@ -125,12 +126,34 @@ def test_prometheus_discovers_the_servers_and_shows_a_crash(cluster, tmp_path, s
     address = f"127.0.0.1:{reserve_ports(1)}"
     start_process("prometheus", f"--web.listen-address={address}", cwd=tmp_path)
 
-    def has_result(query):
+    def evaluate_query(query):
         try:
             return json.loads(fetch_page(address, "/api/v1/query?" + urlencode({"query": query})))["data"]["result"]
         except OSError:
             return False
 
+    return evaluate_query
+
+
+@require_program("prometheus")
+def test_every_query_of_the_dashboard_has_a_result_during_training(cluster, has_result):
+    panels = json.loads((DEPLOY_DIRECTORY / "grafana.json").read_text())["panels"]
+    queries = {target["expr"].replace("$__rate_interval", "1m") for panel in panels for target in panel["targets"]}
+    with chainps.connect(cluster.file, worker_id="trainer") as client:
+        table = client.create_table("item", 2)
+
+        def list_unanswered_queries():
+            table.push([1], table.pull([1]) + 1)
+            client.report_metrics(loss=0.5, diverged=-np.nan)
+            queries.difference_update([query for query in queries if has_result(query)])
+            return queries
+
+        wait_until(list_unanswered_queries, lambda queries: not queries)
+        assert has_result("chainps_worker_metric{name='loss'} == 0.5")
+
+
+@require_program("prometheus")
+def test_prometheus_discovers_the_servers_and_shows_a_crash(cluster, has_result):
     wait_until(lambda: has_result("sum(up) == 6 unless count(ALERTS{alertname=~'ChainpsRange.*'})"))
     cluster.control_nodes("kill", "server-1")
     wait_until(lambda: has_result("sum(up) == 5 and count(ALERTS{alertname='ChainpsRangeUnderReplicated'})"))
