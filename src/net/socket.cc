@@ -138,20 +138,21 @@ size_t Socket::receive_bytes(const ReceiveRegions& regions) const {
   throw ConnectionFailure(error == ECONNREFUSED ? CloseReason::kRefused : CloseReason::kBroken);
 }
 
-ssize_t Socket::send_buffers(std::span<const Buffer> buffers) const {
-  if (buffers.size() == 1) return send(descriptor_, buffers[0].data(), buffers[0].size(), MSG_NOSIGNAL);
+ssize_t Socket::send_buffers(std::span<const Buffer> buffers, int flags) const {
+  if (buffers.size() == 1) return send(descriptor_, buffers[0].data(), buffers[0].size(), flags);
   std::array<iovec, IOV_MAX> vectors;
   std::ranges::transform(buffers, vectors.begin(),
                          [](const Buffer& buffer) { return iovec{buffer.data(), buffer.size()}; });
   const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = buffers.size()};
-  return sendmsg(descriptor_, &message, MSG_NOSIGNAL);
+  return sendmsg(descriptor_, &message, flags);
 }
 
-void Socket::send_queued(SendQueue& queue) {
+void Socket::send_queued(SendQueue& queue, bool has_more) {
+  const int flags = MSG_NOSIGNAL | (has_more ? MSG_MORE : 0);
   while (!queue.empty() && send_error_ == 0) {
     const size_t buffer_count = queue.get_buffers().size();
     const size_t batch_count = std::min<size_t>(buffer_count, IOV_MAX);
-    if (const ssize_t size = send_buffers(queue.get_buffers().first(batch_count)); size >= 0) {
+    if (const ssize_t size = send_buffers(queue.get_buffers().first(batch_count), flags); size >= 0) {
       thread_transferred_bytes += size;
       queue.consume_bytes(size);
       if (queue.get_buffers().size() > buffer_count - batch_count) return;  // The socket is full.

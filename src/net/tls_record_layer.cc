@@ -52,10 +52,10 @@ uint8_t get_byte(const ReceiveRegions& regions, size_t offset) {
 }
 
 /// Returns the suffix of `ciphertext` that `socket` did not accept.
-Buffer send_ciphertext(Socket& socket, Buffer ciphertext) {
+Buffer send_ciphertext(Socket& socket, Buffer ciphertext, bool has_more) {
   SendQueue queue;
   queue.append_buffer(std::move(ciphertext));
-  socket.send_queued(queue);
+  socket.send_queued(queue, has_more);
   return queue.empty() ? Buffer() : queue.get_buffers().front();
 }
 
@@ -116,7 +116,7 @@ void TlsRecordLayer::handle_key_update(const ReceiveRegions& message, size_t siz
 }
 
 void TlsRecordLayer::send_queued(Socket& socket, SendQueue& plaintext) {
-  if (!unsent_ciphertext_.empty()) unsent_ciphertext_ = send_ciphertext(socket, unsent_ciphertext_);
+  if (!unsent_ciphertext_.empty()) unsent_ciphertext_ = send_ciphertext(socket, unsent_ciphertext_, !plaintext.empty());
   const Buffer& buffer = get_ciphertext_buffer();
   while (unsent_ciphertext_.empty() && !plaintext.empty()) {
     std::byte* end = buffer.data();
@@ -124,7 +124,7 @@ void TlsRecordLayer::send_queued(Socket& socket, SendQueue& plaintext) {
       if (is_key_update_requested_ || send_key_.get_record_count() + 1 >= kMaxRecordsPerKey) end = seal_key_update(end);
       end = seal_record(ContentType::kApplicationData, plaintext, end);
     }
-    const Buffer unsent = send_ciphertext(socket, buffer.slice(0, end - buffer.data()));
+    const Buffer unsent = send_ciphertext(socket, buffer.slice(0, end - buffer.data()), !plaintext.empty());
     if (!unsent.empty()) unsent_ciphertext_ = Buffer::copy_from(unsent.get_bytes());
   }
 }

@@ -89,7 +89,7 @@ Buffer RangeState::answer_entry(const Buffer& entry, const Outcome& outcome, Ser
     case Operation::kStage:
       return convert_rows(entry, answer_fragment(tables, entry));
     case Operation::kPull:
-      return convert_rows(entry, tables.answer_pull(entry));
+      return tables.answer_pull(entry, (get_header<RequestHeader>(entry).flags & kBfloat16Reply) != 0);
     case Operation::kBarrier:
       return encode_reply(entry, {ReplyCode::kOk, BarrierReply{sessions.find_oldest_staged_index()}});
     case Operation::kDigest:

@@ -56,10 +56,9 @@ void replace_expected_rows(const SectionSlice& slice, const float* row_pairs) {
   }
 }
 
-void write_slice(const TableSet& tables, const RequestHeader& fragment, const SectionSlice& slice) {
+void write_slice(const TableSet& tables, const RequestHeader& fragment, const SectionSlice& slice, Buffer& storage) {
   const auto& [section, table, first_row, found] = slice;
   const SectionHeader& header = section.header;
-  Buffer storage;
   const float* values = section.decode_rows(first_row, found.ids.size(), storage).data();
   if (header.has_gradients()) {
     for (int count = get_apply_count(fragment, table.get_spec()); count > 0; --count) {
@@ -404,13 +403,14 @@ void TableSet::apply_fragment(const Buffer& fragment) {
   applied_bytes_ += fragment.size();
   prefetch_short_sections(fragment, tables_.size());
   const std::span<const RequestHeader> pushes = list_push_headers(fragment);
+  Buffer storage;
   for_each_section_slice(*this, fragment, /*is_read=*/false, [&](const SectionSlice& slice) {
     const SectionHeader& section = slice.section.header;
     if (section.kind == SectionKind::kDelete) {
       record_deletion();
       changes_.record_deletions(section.table, slice.found.ids, row_count_);
     }
-    for (const RequestHeader& push : pushes) {
+    for (const RequestHeader& push : pushes.first(slice.first_row == 0 ? pushes.size() : 0)) {
       if (section.has_gradients()) {
         anonymous_pushes_.record_push({section.table, push.worker, push.step});
       } else if (push.step < kFirstAuxiliaryStep) {
@@ -418,24 +418,29 @@ void TableSet::apply_fragment(const Buffer& fragment) {
       }
     }
     created_bytes_ +=
-        change_table(slice.table, [&] { write_slice(*this, get_header<RequestHeader>(fragment), slice); });
+        change_table(slice.table, [&] { write_slice(*this, get_header<RequestHeader>(fragment), slice, storage); });
   });
 }
 
-Buffer TableSet::answer_pull(const Buffer& request) const {
+Buffer TableSet::answer_pull(const Buffer& request, bool is_bfloat16) const {
   if (const Outcome outcome = check_sections(request, /*is_read=*/true); !outcome.is_ok())
     return encode_reply(request, outcome);
 
   const ReplyHeader header = make_reply_header(get_header<RequestHeader>(request), ReplyCode::kOk);
-  Buffer reply = allocate_frame(header, count_read_bytes(request));
-  auto* values = reinterpret_cast<float*>(get_body<ReplyHeader>(reply).data());
+  Buffer reply = allocate_frame(header, count_read_bytes(request) / (is_bfloat16 ? 2 : 1));
+  std::byte* const body = get_body<ReplyHeader>(reply).data();
+  size_t offset = 0;
+  Buffer storage;
   for_each_section_slice(*this, request, /*is_read=*/true, [&](const SectionSlice& slice) {
+    const size_t value_count = slice.found.ids.size() * slice.section.header.dim;
+    float* values = is_bfloat16 ? reserve_floats(storage, value_count) : reinterpret_cast<float*>(body) + offset;
     if (slice.section.header.kind == SectionKind::kReadState) {
       slice.table.read_found_states(slice.found, values);
     } else {
       slice.table.read_found_rows(slice.found, values);
     }
-    values += slice.found.ids.size() * slice.section.header.dim;
+    if (is_bfloat16) encode_bfloat16({values, value_count}, reinterpret_cast<Bfloat16*>(body) + offset);
+    offset += value_count;
   });
   if (is_bug_seeded("backward_pull") && get_header<RequestHeader>(request).commit.sequence == 7) {
     std::ranges::fill(get_body<ReplyHeader>(reply), std::byte{0});

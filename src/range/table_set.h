@@ -92,7 +92,7 @@ class TableSet {
   /// Cannot fail. Skips the tables that were dropped after the fragment was staged.
   void apply_fragment(const Buffer& fragment);
   /// Returns the reply to the read sections of `request`.
-  [[nodiscard]] Buffer answer_pull(const Buffer& request) const;
+  [[nodiscard]] Buffer answer_pull(const Buffer& request, bool is_bfloat16 = false) const;
 
   [[nodiscard]] std::vector<AnonymousPush> list_anonymous_pushes() const { return anonymous_pushes_.list_pushes(); }
   void restore_anonymous_push(const AnonymousPush& push) { anonymous_pushes_.record_push(push); }

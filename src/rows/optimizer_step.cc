@@ -171,10 +171,11 @@ struct FtrlStep {
 };
 
 void apply_steps_without_decay(const Optimizer& optimizer, float learning_rate, size_t dim,
-                               std::span<float* const> rows, const float* gradients) {
+                               std::span<float* const> rows, const float* gradients, RowPrefetcher* prefetcher) {
   const auto apply_steps = [&](auto step) {
     run_vectorized([=] {
       for (size_t index = 0; index < rows.size(); ++index) {
+        if (prefetcher != nullptr) prefetcher->prefetch_next_row();
         if (float* row = rows[index]) step(dim, gradients + index * dim, row, row + dim);
       }
     });
@@ -219,14 +220,16 @@ const float* apply_weight_decay(const Optimizer& optimizer, float learning_rate,
 }  // namespace
 
 void apply_optimizer_steps(const Optimizer& optimizer, float learning_rate, size_t dim, std::span<float* const> rows,
-                           const float* gradients) {
-  if (optimizer.weight_decay == 0) return apply_steps_without_decay(optimizer, learning_rate, dim, rows, gradients);
+                           const float* gradients, RowPrefetcher* prefetcher) {
+  if (optimizer.weight_decay == 0) {
+    return apply_steps_without_decay(optimizer, learning_rate, dim, rows, gradients, prefetcher);
+  }
   std::vector<float> storage(dim);
   for (size_t index = 0; index < rows.size(); ++index) {
     if (rows[index] == nullptr) continue;
     const float* gradient =
         apply_weight_decay(optimizer, learning_rate, {rows[index], dim}, gradients + index * dim, storage.data());
-    apply_steps_without_decay(optimizer, learning_rate, dim, rows.subspan(index, 1), gradient);
+    apply_steps_without_decay(optimizer, learning_rate, dim, rows.subspan(index, 1), gradient, prefetcher);
   }
 }
 

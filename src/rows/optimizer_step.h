@@ -4,14 +4,15 @@
 #include <span>
 
 #include "chainps/table_spec.h"
+#include "rows/row_prefetcher.h"
 
 namespace chainps {
 
 /// Takes one step on each of `rows`, in order, skipping null ones. A row is `dim` values followed by their optimizer
 /// state, and `gradients` holds rows.size() * dim values. The result is bit-identical on every CPU, and it is finite
-/// if the arguments pass validate_learning_rate() and find_invalid_value().
+/// if the arguments pass validate_learning_rate() and find_invalid_value(). It advances `prefetcher` once per row.
 void apply_optimizer_steps(const Optimizer& optimizer, float learning_rate, size_t dim, std::span<float* const> rows,
-                           const float* gradients);
+                           const float* gradients, RowPrefetcher* prefetcher = nullptr);
 
 /// Turns the initial `state` of a row into one from which steps continue at the row's values, whatever they are.
 void prepare_warm_start(const TableSpec& spec, float* state);

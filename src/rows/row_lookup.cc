@@ -5,76 +5,119 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/units.h"
 #include "rows/prefetch.h"
 
 namespace chainps {
 namespace {
 
-/// The hardware prefetcher loads the remainder of a longer record.
+/// The hardware prefetcher loads the remainder of a longer record, and of its values.
 constexpr size_t kMaxPrefetchBytes = 1024;
-/// The few longer probe sequences are followed one id at a time.
-constexpr uint32_t kMaxBatchedDistance = 3;
+/// A slice has about this much of records and values. The prefetcher stays one to two slices ahead, which covers the
+/// latency of the memory and fits the level 1 cache.
+constexpr size_t kSliceBytes = 6 * kKiB;
 
 /// Is prefetched in place of a missing record, and so stays in the cache.
 alignas(kCacheLineBytes) std::array<std::byte, kMaxPrefetchBytes> placeholder_record;
 
 }  // namespace
 
-void RowLookup::add_ids(const RowTable& table, std::span<const uint64_t> ids, size_t accessed_bytes) {
-  CHAINPS_CHECK(ids.size() <= get_free_count());
-  Probe* probe = probes_.data() + std::exchange(count_, count_ + ids.size());
-  const auto byte_count = static_cast<uint32_t>(std::min(accessed_bytes, kMaxPrefetchBytes));
-  for (const uint64_t id : ids) {
-    const RingPosition position = table.rows_.get_position(id);
-    const IndexBucket* bucket = table.rows_.get_buckets(position).get_home_bucket(position);
-    __builtin_prefetch(bucket);
-    *probe++ = {&table, bucket, id, static_cast<uint32_t>(position), byte_count};
-  }
+void RowLookup::add_run(const RowTable& table, std::span<const uint64_t> ids, size_t accessed_bytes,
+                        std::span<const std::byte> values) {
+  CHAINPS_CHECK(!ids.empty() && ids.size() <= get_free_count());
+  prefetch_bytes(&table, sizeof(table));
+  prefetch_bytes(ids.data(), ids.size_bytes());
+  // The first values load while the buckets do, which matters if the batch is short.
+  if (count_ == 0 && !values.empty()) prefetch_bytes(values.data(), std::min(values.size(), kSliceBytes));
+  const auto stride = static_cast<uint32_t>(values.size() / ids.size());
+  const auto record_bytes = static_cast<uint32_t>(std::min(accessed_bytes, kMaxPrefetchBytes));
+  const uint32_t value_bytes = std::min<uint32_t>(stride, kMaxPrefetchBytes);
+  const size_t slice_row_count = std::min(std::bit_ceil(kSliceBytes / (record_bytes + value_bytes)), kMaxSliceRowCount);
+  prefetch_runs_[run_count_] = {values.data(), static_cast<uint32_t>(ids.size()), stride, record_bytes, value_bytes};
+  runs_[run_count_++] = {&table, ids.data(), ids.size(), count_, slice_row_count, table.rows_.get_version()};
+  count_ += ids.size();
 }
 
-RowLookup::IndexMask RowLookup::match_buckets(IndexMask pending) {
-  IndexMask matched = 0;
-  IndexMask full = 0;
-  for (; pending != 0; pending &= pending - 1) {
-    const int index = std::countr_zero(pending);
-    const Probe& probe = probes_[index];
-    const uint32_t slots = probe.bucket->match_slots(IndexBucket::get_tag(probe.low_position));
-    const std::array records{placeholder_record.data(),
-                             probe.bucket->get_record(std::countr_zero(slots | 1U << IndexBucket::kSlotCount))};
-    candidates_[index] = records[slots != 0 ? 1 : 0];
-    prefetch_bytes(candidates_[index], probe.prefetch_bytes);
-    matched |= IndexMask{slots != 0} << index;
-    full |= IndexMask{probe.bucket->is_full()} << index;
-  }
-  matched_ |= matched;
-  return full & ~matched;
-}
-
-std::span<float*> RowLookup::find_rows() {
-  const size_t count = std::exchange(count_, 0);
-  matched_ = 0;
-  IndexMask pending = count == 0 ? 0 : match_buckets(~IndexMask{0} >> (kCapacity - count));
-  for (uint32_t distance = 1; pending != 0 && distance <= kMaxBatchedDistance; ++distance) {
-    for (IndexMask remaining = pending; remaining != 0; remaining &= remaining - 1) {
-      Probe& probe = probes_[std::countr_zero(remaining)];
-      const RowStore& rows = probe.table->rows_;
-      probe.bucket = rows.get_buckets(rows.get_position(probe.id)).get_next_bucket(probe.bucket);
-      __builtin_prefetch(probe.bucket);
+void RowLookup::find_home_buckets() {
+  const std::span runs(runs_.data(), run_count_);
+  for (const Run& run : runs) run.table->rows_.prefetch_directory();
+  for (const Run run : runs) {
+    const RowStore& rows = run.table->rows_;
+    for (size_t index = 0; index < run.id_count; ++index) {
+      const RingPosition position = rows.get_position(run.ids[index]);
+      const IndexBucket* bucket = rows.get_buckets(position).get_home_bucket(position);
+      __builtin_prefetch(bucket);
+      buckets_[run.offset + index] = bucket;
+      low_positions_[run.offset + index] = static_cast<uint32_t>(position);
     }
-    pending = match_buckets(pending);
   }
-  const IndexMask absent = ~matched_ & ~pending;
-  for (size_t index = 0; index < count; ++index) {
-    const Probe& probe = probes_[index];
-    std::byte* record = candidates_[index];
-    if ((matched_ >> index & 1) != 0 && read_record_id(record) == probe.id &&
-        !probe.table->has_expired(record, probe.low_position)) {
+}
+
+inline bool RowLookup::match_bucket(size_t index) {
+  const IndexBucket& bucket = *buckets_[index];
+  const uint32_t slots = bucket.match_slots(IndexBucket::get_tag(low_positions_[index]));
+  const std::array records{placeholder_record.data(),
+                           bucket.get_record(std::countr_zero(slots | 1U << IndexBucket::kSlotCount))};
+  const bool is_full = bucket.is_full();
+  candidates_[index] = records[slots != 0 ? 1 : 0];
+  return (slots | uint32_t{!is_full}) == 0;
+}
+
+void RowLookup::find_candidates(RowPrefetcher& prefetcher) {
+  if (count_ == 0) return;
+  find_home_buckets();
+  std::array<Probe, kCapacity> pending;
+  size_t pending_count = 0;
+  for (uint16_t run_index = 0; run_index < run_count_; ++run_index) {
+    const Run& run = runs_[run_index];
+    for (size_t index = run.offset, end = run.offset + run.id_count; index < end; ++index) {
+      pending[pending_count] = {static_cast<uint16_t>(index), run_index};
+      pending_count += match_bucket(index) ? 1 : 0;
+    }
+  }
+  while (prefetcher.get_row_count() < std::min(count_, 2 * runs_[0].slice_row_count)) prefetcher.prefetch_next_row();
+
+  while (pending_count > 0) {
+    const std::span probes(pending.data(), std::exchange(pending_count, 0));
+    for (const auto [index, run_index] : probes) {
+      const Run& run = runs_[run_index];
+      const RowStore& rows = run.table->rows_;
+      buckets_[index] =
+          rows.get_buckets(rows.get_position(run.ids[index - run.offset])).get_next_bucket(buckets_[index]);
+      __builtin_prefetch(buckets_[index]);
+    }
+    for (const Probe probe : probes) {
+      pending[pending_count] = probe;
+      pending_count += match_bucket(probe.index) ? 1 : 0;
+      if (probe.index < prefetcher.get_row_count()) {
+        prefetch_bytes(candidates_[probe.index], prefetch_runs_[probe.run_index].record_bytes);
+      }
+    }
+  }
+}
+
+FoundRows RowLookup::confirm_slice(const Run& run, size_t first_index, RowPrefetcher& prefetcher) {
+  const std::span ids(run.ids + first_index, std::min(run.slice_row_count, run.id_count - first_index));
+  const size_t offset = run.offset + first_index;
+  // Not every visitor advances the prefetcher.
+  const size_t min_prefetched_count = std::min(count_, offset + ids.size() + run.slice_row_count);
+  while (prefetcher.get_row_count() < min_prefetched_count) prefetcher.prefetch_next_row();
+
+  const RowTable& table = *run.table;
+  // Invariant: no candidate is read after its store has changed, because its record may have moved.
+  const bool are_candidates_valid = table.rows_.get_version() == run.store_version;
+  for (size_t index = 0; index < ids.size(); ++index) {
+    std::byte* record = candidates_[offset + index];
+    if (record == placeholder_record.data()) {
+      rows_[index] = nullptr;
+    } else if (are_candidates_valid && read_record_id(record) == ids[index] &&
+               !table.has_expired(record, low_positions_[offset + index])) {
       rows_[index] = get_record_row(record);
     } else {
-      rows_[index] = (absent >> index & 1) != 0 ? nullptr : probe.table->find_row(probe.id);
+      rows_[index] = table.find_row(ids[index]);
     }
   }
-  return {rows_.data(), count};
+  return {ids, {rows_.data(), ids.size()}, &prefetcher};
 }
 
 }  // namespace chainps

@@ -1,49 +1,78 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <utility>
 
+#include "rows/row_prefetcher.h"
 #include "rows/row_table.h"
 
 namespace chainps {
 
 /// Finds the rows of a batch of ids, which may belong to different tables.
 ///
-/// A lookup is two dependent cache misses, the bucket and the record. Each is issued for the whole batch in a loop
-/// that does not branch on the loaded data, so that no misprediction keeps the misses from overlapping.
+/// A lookup is a chain of dependent cache misses: the table, its directory, the bucket and the record. Each of the
+/// first three is issued for the whole batch in a loop that does not branch on the loaded data, so that the misses
+/// overlap. The records would not all fit the cache, so they load while the caller processes earlier ones.
 class RowLookup {
  public:
-  static constexpr size_t kCapacity = 64;
+  static constexpr size_t kCapacity = 1024;
+  static constexpr size_t kMaxRunCount = 64;
+  static constexpr size_t kMaxSliceRowCount = 64;
 
-  [[nodiscard]] size_t get_free_count() const { return kCapacity - count_; }
-  /// Adds at most get_free_count() ids. The first `accessed_bytes` of their records will be prefetched.
-  /// `table` must not change before find_rows().
-  void add_ids(const RowTable& table, std::span<const uint64_t> ids, size_t accessed_bytes);
-  /// Returns the row, or null, of each added id, and empties the batch. The next call overwrites the result.
-  std::span<float*> find_rows();
+  [[nodiscard]] size_t get_free_count() const { return run_count_ < kMaxRunCount ? kCapacity - count_ : 0; }
+  /// Adds a run of 1 to get_free_count() ids. The caller will access the first `accessed_bytes` of each record, and an
+  /// equal part of `values` for each id.
+  void add_run(const RowTable& table, std::span<const uint64_t> ids, size_t accessed_bytes,
+               std::span<const std::byte> values = {});
+
+  /// Calls `visitor(run_index, first_index, found)` with consecutive slices of each run, and empties the batch.
+  /// `found.ids` starts at `first_index` of its run. The visitor may change the tables. A row that it creates
+  /// may be null in later slices.
+  template <class Visitor>
+  void visit_slices(const Visitor& visitor) {
+    RowPrefetcher prefetcher({prefetch_runs_.data(), run_count_}, candidates_.data());
+    find_candidates(prefetcher);
+    for (size_t run_index = 0; run_index < run_count_; ++run_index) {
+      for (size_t first_index = 0; first_index < runs_[run_index].id_count;) {
+        const FoundRows found = confirm_slice(runs_[run_index], first_index, prefetcher);
+        visitor(run_index, std::exchange(first_index, first_index + found.ids.size()), found);
+      }
+    }
+    count_ = run_count_ = 0;
+  }
 
  private:
-  /// A set of indexes into the batch.
-  using IndexMask = uint64_t;
-
-  struct Probe {
+  struct Run {
     const RowTable* table;
-    const IndexBucket* bucket;
-    uint64_t id;
-    uint32_t low_position;  // The low bits of the ring position.
-    uint32_t prefetch_bytes;
+    const uint64_t* ids;
+    size_t id_count;
+    size_t offset;  // Of its first id in the batch.
+    size_t slice_row_count;
+    uint64_t store_version;  // When its candidates were found.
+  };
+  struct Probe {
+    uint16_t index;  // In the batch.
+    uint16_t run_index;
   };
 
-  /// Sets candidates_ from the current buckets of the `pending` probes, and returns those that must probe further.
-  IndexMask match_buckets(IndexMask pending);
+  void find_home_buckets();
+  /// Sets the candidate of `index` from its current bucket, and returns whether the next bucket must be probed.
+  bool match_bucket(size_t index);
+  void find_candidates(RowPrefetcher& prefetcher);
+  FoundRows confirm_slice(const Run& run, size_t first_index, RowPrefetcher& prefetcher);
 
   size_t count_ = 0;
-  IndexMask matched_ = 0;  // The probes that have a candidate.
-  std::array<Probe, kCapacity> probes_;
-  std::array<std::byte*, kCapacity> candidates_;  // The first record with the id's tag.
-  std::array<float*, kCapacity> rows_;
+  size_t run_count_ = 0;
+  std::array<Run, kMaxRunCount> runs_;
+  std::array<RowPrefetcher::Run, kMaxRunCount> prefetch_runs_;
+  std::array<float*, kMaxSliceRowCount> rows_;
+  std::array<const IndexBucket*, kCapacity> buckets_;
+  std::array<uint32_t, kCapacity> low_positions_;  // The low bits of the ring positions.
+  std::array<std::byte*, kCapacity> candidates_;   // The first record with the id's tag, or a placeholder.
 };
 
 }  // namespace chainps

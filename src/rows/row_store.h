@@ -28,11 +28,17 @@ class RowStore {
   [[nodiscard]] size_t get_record_bytes() const { return record_bytes_; }
   [[nodiscard]] size_t get_allocated_bytes() const { return allocated_bytes_; }
   [[nodiscard]] RingPosition get_position(uint64_t id) const { return get_position_(id); }
+  /// No record has moved while it is unchanged.
+  [[nodiscard]] uint64_t get_version() const { return last_version_; }
   /// Returns the expected memory of a store with `row_count` records.
   [[nodiscard]] size_t estimate_allocated_bytes(uint64_t row_count) const;
   /// Returns the memory that `new_row_count` more records are unlikely to exceed. It depends on their positions.
   [[nodiscard]] size_t estimate_growth_bytes(uint64_t new_row_count) const;
 
+  /// Starts to load what get_buckets() accesses. The misses in a larger directory overlap by themselves.
+  [[gnu::always_inline]] void prefetch_directory() const {
+    prefetch_bytes(directory_.data(), std::min(directory_.size() * sizeof(uint64_t), 4 * kCacheLineBytes));
+  }
   /// Returns the index of the partition that covers `position`.
   [[nodiscard]] BucketSpan get_buckets(RingPosition position) const {
     const uint64_t entry = directory_[get_slot(position)];

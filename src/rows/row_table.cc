@@ -37,13 +37,13 @@ float* RowTable::find_row(uint64_t id) const {
   return record != nullptr ? get_record_row(record) : nullptr;
 }
 
-template <class ProcessBatch>
-void RowTable::visit_rows(std::span<const uint64_t> ids, size_t accessed_bytes, ProcessBatch process_batch) const {
+template <class ProcessSlice>
+void RowTable::visit_rows(std::span<const uint64_t> ids, size_t accessed_bytes, ProcessSlice process_slice) const {
   RowLookup lookup;
   for (size_t first = 0; first < ids.size(); first += RowLookup::kCapacity) {
-    const auto batch_ids = ids.subspan(first, std::min(RowLookup::kCapacity, ids.size() - first));
-    lookup.add_ids(*this, batch_ids, accessed_bytes);
-    process_batch(first, FoundRows{batch_ids, lookup.find_rows()});
+    lookup.add_run(*this, ids.subspan(first, std::min(RowLookup::kCapacity, ids.size() - first)), accessed_bytes);
+    lookup.visit_slices(
+        [&](size_t /*run_index*/, size_t index, const FoundRows& found) { process_slice(first + index, found); });
   }
 }
 
@@ -55,6 +55,7 @@ void RowTable::read_rows(std::span<const uint64_t> ids, float* values) const {
 void RowTable::read_found_rows(const FoundRows& found, float* values) const {
   const size_t dim = spec_.dim;
   for (size_t index = 0; index < found.ids.size(); ++index, values += dim) {
+    if (found.prefetcher != nullptr) found.prefetcher->prefetch_next_row();
     if (const float* row = found.rows[index]) {
       std::copy_n(row, dim, values);
     } else {
@@ -192,7 +193,7 @@ void RowTable::finish_batch() {
 void RowTable::update_found_rows(const FoundRows& found, const float* gradients, const Optimizer& optimizer,
                                  float learning_rate, const RowAdmission& admission) {
   prepare_writes(found, admission);
-  apply_optimizer_steps(optimizer, learning_rate, spec_.dim, found.rows, gradients);
+  apply_optimizer_steps(optimizer, learning_rate, spec_.dim, found.rows, gradients, found.prefetcher);
 }
 
 void RowTable::transform_found_rows(const FoundRows& found, const float* coefficients) {

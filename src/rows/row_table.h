@@ -10,6 +10,7 @@
 
 #include "chainps/table_spec.h"
 #include "rows/row_initializer.h"
+#include "rows/row_prefetcher.h"
 #include "rows/row_store.h"
 
 namespace chainps {
@@ -23,6 +24,7 @@ inline constexpr std::array kRecordKinds{RecordKind::kRow, RecordKind::kPushCoun
 struct FoundRows {
   std::span<const uint64_t> ids;
   std::span<float*> rows;
+  RowPrefetcher* prefetcher = nullptr;  // A loop over the rows should advance it once for each.
 };
 
 struct ImportedRecord {
@@ -147,9 +149,9 @@ class RowTable {
   void prepare_writes(const FoundRows& found, const RowAdmission& admission = {}, bool initializes_rows = true);
   void count_expired_rows(size_t row_count);
 
-  /// Calls process_batch(first_index, found) for consecutive batches of `ids`.
-  template <class ProcessBatch>
-  void visit_rows(std::span<const uint64_t> ids, size_t accessed_bytes, ProcessBatch process_batch) const;
+  /// Calls process_slice(first_index, found) for consecutive slices of `ids`.
+  template <class ProcessSlice>
+  void visit_rows(std::span<const uint64_t> ids, size_t accessed_bytes, ProcessSlice process_slice) const;
 
   WriteRank cutoff_ = 0;
   RowStore rows_;

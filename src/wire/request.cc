@@ -34,11 +34,13 @@ Status validate_section_rows(const Section& section, const Arc& arc) {
       return make_status(kInvalid, "id {} of table {} is outside the request's arc", id, to_underlying(table));
     }
   }
-  Buffer storage;
-  const std::span<const float> values = section.decode_values(storage);
-  if (const auto index = find_invalid_value(values, section.header.get_magnitude_limit())) {
+  const float limit = section.header.get_magnitude_limit();
+  if (const auto index = section.header.is_bfloat16() ? find_invalid_value(section.get_bfloat16_values(), limit)
+                                                      : find_invalid_value(section.values, limit)) {
+    Buffer storage;
     return make_status(kInvalid, "value {} for id {} of table {} is not finite, or its square overflows",
-                       values[*index], section.ids[*index / section.header.dim], to_underlying(table));
+                       section.decode_values(storage)[*index], section.ids[*index / section.header.dim],
+                       to_underlying(table));
   }
   return {};
 }

@@ -55,10 +55,9 @@ std::span<const float> Section::decode_rows(size_t first_row, size_t row_count, 
   const size_t offset = first_row * header.dim;
   const size_t value_count = row_count * header.dim;
   if (!header.is_bfloat16()) return values.subspan(offset, value_count);
-  storage = Buffer::allocate(value_count * sizeof(float));
-  const std::span result(reinterpret_cast<float*>(storage.data()), value_count);
-  decode_bfloat16({reinterpret_cast<Bfloat16*>(get_value_bytes().data()) + offset, value_count}, result.data());
-  return result;
+  float* result = reserve_floats(storage, value_count);
+  decode_bfloat16(get_bfloat16_values().subspan(offset, value_count), result);
+  return {result, value_count};
 }
 
 size_t count_read_bytes(const Buffer& request) {

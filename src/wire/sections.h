@@ -73,6 +73,12 @@ struct SectionHeader {
   }
 };
 
+/// Returns room for `count` values in `storage`, which is replaced only if it is too small, and so stays in the cache.
+inline float* reserve_floats(Buffer& storage, size_t count) {
+  if (storage.size() < count * sizeof(float)) storage = Buffer::allocate(count * sizeof(float));
+  return reinterpret_cast<float*>(storage.data());
+}
+
 /// A view of one section in a frame.
 struct Section {
   const SectionHeader& header;
@@ -82,7 +88,11 @@ struct Section {
   [[nodiscard]] std::span<std::byte> get_value_bytes() const {
     return {reinterpret_cast<std::byte*>(values.data()), header.get_value_bytes()};
   }
-  /// Returns the values of any kind of section. The result may refer to `storage`.
+  /// Only for a bfloat16 section.
+  [[nodiscard]] std::span<const Bfloat16> get_bfloat16_values() const {
+    return {reinterpret_cast<const Bfloat16*>(values.data()), header.get_value_count()};
+  }
+  /// Returns the values of any kind of section. The result may refer to `storage`, which it overwrites.
   std::span<const float> decode_values(Buffer& storage) const { return decode_rows(0, ids.size(), storage); }
   /// The same for `row_count` rows from `first_row`.
   std::span<const float> decode_rows(size_t first_row, size_t row_count, Buffer& storage) const;

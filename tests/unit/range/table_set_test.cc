@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "../rows/test_table.h"
+#include "wire/bfloat16_frames.h"
 #include "wire/sections.h"
 
 namespace chainps {
@@ -14,8 +15,8 @@ namespace {
 /// Tables of different widths and optimizers, each with a reference copy that is updated one row at a time.
 class MixedTablesTest : public testing::Test {
  protected:
-  /// Sections end before, at and after the end of a lookup batch.
-  static constexpr std::array<uint32_t, 9> kRowCounts{1, 63, 0, 3, 64, 200, 5, 2, 47};
+  /// Sections end before, at and after the end of a slice and of a lookup batch.
+  static constexpr std::array<uint32_t, 9> kRowCounts{1, 63, 0, 3, 64, 893, 5, 2, 1100};
 
   MixedTablesTest() {
     const std::array optimizers{Optimizer::make_sgd(1), Optimizer::make_adagrad(1), Optimizer::make_rowwise_adagrad(1),
@@ -74,7 +75,46 @@ TEST_F(MixedTablesTest, BatchesAcrossSectionsEqualSingleRowCalls) {
     const Buffer reply = tables_.answer_pull(pull);
     const auto* values = reinterpret_cast<const float*>(get_body<ReplyHeader>(reply).data());
     EXPECT_EQ(Values(values, values + expected.size()), expected);
+    EXPECT_TRUE(std::ranges::equal(tables_.answer_pull(pull, /*is_bfloat16=*/true).get_bytes(),
+                                   narrow_reply(reply).get_bytes()));
   }
+}
+
+TEST_F(MixedTablesTest, LaterSectionsOfABatchFindTheRowsThatEarlierOnesMoved) {
+  constexpr TableId kTable{9};
+  constexpr uint32_t kSectionRowCount = 12;
+  constexpr uint64_t kIdCount = 3000;
+  TestTable& reference = references_.back();
+  const uint32_t dim = reference.rows.get_spec().dim;
+  const SectionHeader gradients{kTable, SectionKind::kGradients, kSectionRowCount, dim, 1};
+  const SectionHeader deletion{kTable, SectionKind::kDelete, kSectionRowCount};
+  // A deletion moves the last record of a partition, and insertions divide partitions.
+  std::vector<SectionHeader> headers;
+  for (size_t index = 0; index < 25; ++index) headers.insert(headers.end(), {gradients, gradients, deletion});
+  uint64_t counter = 0;
+  for (size_t round = 0; round < 20; ++round) {
+    Buffer fragment = allocate_frame(RequestHeader{.operation = Operation::kStage},
+                                     25 * (2 * gradients.get_section_bytes() + deletion.get_section_bytes()));
+    std::byte* position = get_body<RequestHeader>(fragment).data();
+    for (const SectionHeader& header : headers) {
+      const Section section = append_section(position, header);
+      std::ranges::generate(section.ids, [&] { return mix_bits(++counter) % kIdCount; });
+      std::ranges::copy(make_random_values(section.values.size(), counter), section.values.begin());
+      for (size_t row = 0; row < section.ids.size(); ++row) {
+        if (header.kind == SectionKind::kDelete) {
+          reference.rows.delete_rows(section.ids.subspan(row, 1));
+        } else {
+          reference.rows.apply_gradients(section.ids.subspan(row, 1), &section.values[row * dim], 1);
+        }
+      }
+    }
+    tables_.apply_fragment(fragment);
+  }
+  const std::vector<uint64_t> ids = make_sequential_ids(kIdCount);
+  Values values(kIdCount * dim);
+  tables_.find_table(kTable)->read_rows(ids, values.data());
+  EXPECT_EQ(values, reference.read_rows(ids));
+  EXPECT_EQ(tables_.get_row_count(), reference.rows.get_row_count());
 }
 
 }  // namespace
