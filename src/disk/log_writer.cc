@@ -5,6 +5,7 @@
 
 #include "base/test_hooks.h"
 #include "wire/codec.h"
+#include "wire/request.h"
 
 namespace chainps {
 namespace {
@@ -30,7 +31,17 @@ LogWriter::LogWriter(Transport& transport, DataDirectory& directory, DataFile fi
       timer_(transport, [this] { handle_timer(); }) {}
 
 void LogWriter::append_frame(Buffer frame) {
-  if (!has_failed_) records_.append_frame(std::move(frame));
+  if (has_failed_) return;
+  record_client(frame);
+  records_.append_frame(std::move(frame));
+}
+
+void LogWriter::record_client(const Buffer& frame) {
+  if (get_frame_type(frame) != FrameType::kRequest) return;
+  const ClientId client = get_header<RequestHeader>(frame).client;
+  if (client == ClientId{}) return;  // A commit notice or a time entry.
+  has_several_clients_ |= last_client_ != ClientId{} && last_client_ != client;
+  last_client_ = client;
 }
 
 void LogWriter::request_sync(LogIndex index) {
@@ -38,7 +49,6 @@ void LogWriter::request_sync(LogIndex index) {
   if (is_bug_seeded("no_sync") && synced_index_) synced_index_ = index;
   requested_index_ = index;
   requested_bytes_ = get_byte_count();
-  ++request_count_;
   if (!is_syncing_) schedule_sync();
 }
 
@@ -57,7 +67,8 @@ void LogWriter::handle_timer() {
     return;
   }
   is_syncing_ = true;
-  uses_rounds_ = std::exchange(request_count_, 0) > 1;
+  uses_rounds_ = std::exchange(has_several_clients_, false);
+  last_client_ = {};
   records_.get_file().sync_bytes(std::bind_front(&LogWriter::handle_sync, this, requested_index_, get_byte_count()));
 }
 

@@ -23,8 +23,8 @@ struct SyncMarker {
 /// that was appended meanwhile.
 ///
 /// A sync costs as much CPU time as several requests, and a fast disk would take one for nearly every request. So while
-/// a file's syncs cover several requests each, it syncs only in the **rounds** that all files of the thread share.
-/// A lone client, who waits for each sync, and a bulk write wait for no round. See journal/sync-rounds.md.
+/// a file's syncs cover requests of several clients, it syncs only in the **rounds** that all files of the thread
+/// share. A lone client, who waits for each sync, and a bulk write wait for no round. See journal/sync-rounds.md.
 class LogWriter {
  public:
   /// `on_sync` is called after each sync, and may destroy the writer. After a failure it is called one last time, with
@@ -42,6 +42,7 @@ class LogWriter {
   [[nodiscard]] const DataFile& get_file() const { return file_; }
 
  private:
+  void record_client(const Buffer& frame);
   void schedule_sync();
   void handle_timer();
   void handle_sync(LogIndex index, uint64_t byte_count, const Status& status);
@@ -58,7 +59,9 @@ class LogWriter {
   uint64_t requested_bytes_ = 0;
   std::optional<LogIndex> synced_index_;
   uint64_t synced_bytes_ = 0;
-  size_t request_count_ = 0;  // Since the start of the last sync.
+  // These two describe the requests since the start of the last sync.
+  ClientId last_client_{};
+  bool has_several_clients_ = false;
   bool uses_rounds_ = false;
   bool is_syncing_ = false;
   bool has_failed_ = false;

@@ -18,10 +18,15 @@ class LogWriterTest : public ScriptedServerTest {
     transport_.advance_time(16ms - transport_.get_time().time_since_epoch() % 16ms);
   }
 
-  void append_entries(size_t entry_count, size_t entry_bytes = kKiB) {
+  void append_entry(ClientId client, size_t body_bytes = kKiB) {
+    writers_.front().append_frame(allocate_frame(RequestHeader{.client = client}, body_bytes));
+    writers_.front().request_sync(++last_index_);
+  }
+
+  /// Each has another client.
+  void append_entries(size_t entry_count, size_t body_bytes = kKiB) {
     for (size_t count = 0; count < entry_count; ++count) {
-      writers_.front().append_frame(allocate_frame(FrameType::kRequest, entry_bytes));
-      writers_.front().request_sync(++last_index_);
+      append_entry(ClientId{to_underlying(last_index_) + 1}, body_bytes);
     }
     transport_.advance_time(0s);
   }
@@ -58,6 +63,15 @@ TEST_F(LogWriterTest, ALoneClientWaitsOnlyForTheRoundAfterABurst) {
   for (int count = 0; count < 10; ++count) {
     EXPECT_TRUE(is_synced());
     append_entries(1);
+  }
+}
+
+TEST_F(LogWriterTest, RequestsOfOneClientAndEntriesWithoutAClientStartNoRounds) {
+  create_writers(64);
+  for (int count = 0; count < 10; ++count) {
+    for (const ClientId client : {ClientId{}, ClientId{7}, ClientId{}, ClientId{7}}) append_entry(client);
+    transport_.advance_time(0s);
+    EXPECT_TRUE(is_synced());
   }
 }
 
