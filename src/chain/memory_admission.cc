@@ -72,8 +72,8 @@ void MemoryAdmission::submit_import(Buffer request) {
 
 void MemoryAdmission::submit_fragment(Buffer fragment) {
   const RangeState& state = log_.get_state();
-  if (const size_t estimate = estimate_growth_bytes(fragment);
-      state.reservations.is_memory_ample(fragment) && fits_window(estimate)) {
+  if (const size_t estimate = state.reservations.estimate_growth_bytes(fragment);
+      state.reservations.is_memory_ample(fragment, estimate) && fits_window(estimate)) {
     return admit_fragment(std::move(fragment), estimate);
   }
   // The growth depends on the tables' definitions, so the client must send those first.

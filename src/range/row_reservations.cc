@@ -38,11 +38,23 @@ void RowReservation::release_rows(bool are_created) {
 
 RowReservations::~RowReservations() { CHAINPS_CHECK(reserved_rows_.empty()); }
 
+size_t RowReservations::estimate_growth_bytes(const Buffer& fragment) const {
+  // A new row of Adam or FTRL for each id, from bfloat16 gradients.
+  const size_t worst_case_bytes = 6 * fragment.size();
+  if (!is_large_fragment(fragment)) return worst_case_bytes;
+  // The worst cases of a few large pushes would exceed the ample memory, and every member would look up their rows.
+  size_t byte_count = 0;
+  for_each_section(fragment, [&](const Section& section) {
+    const RowTable* rows = tables_.find_table(section.header.table);
+    byte_count += rows != nullptr ? rows->compute_growth_bytes(section.ids.size()) : worst_case_bytes;
+  });
+  return std::min(byte_count, worst_case_bytes);
+}
+
 // Estimates are far too high for pushes to existing rows. Limiting their sum limits the room that they can hide.
-bool RowReservations::is_memory_ample(const Buffer& fragment) const {
+bool RowReservations::is_memory_ample(const Buffer& fragment, size_t estimated_bytes) const {
   const MemoryUsage allocation{memory_.get_allocated_bytes(), memory_.get_usage().limit_bytes};
-  return memory_.get_reserved_bytes() + estimate_growth_bytes(fragment) <=
-             allocation.get_free_bytes() / kAmpleMemoryDivisor &&
+  return memory_.get_reserved_bytes() + estimated_bytes <= allocation.get_free_bytes() / kAmpleMemoryDivisor &&
          !assigns_optimizer_state(fragment);
 }
 
@@ -52,12 +64,13 @@ RowReservation RowReservations::reserve_rows(const Buffer& entry, const std::opt
     return reservation;
   }
   reservation.parent_ = this;
-  if (!is_memory_ample(entry)) reservation.missing_ids_ = find_missing_ids(entry);
+  const size_t estimated_bytes = estimate_growth_bytes(entry);
+  if (!is_memory_ample(entry, estimated_bytes)) reservation.missing_ids_ = find_missing_ids(entry);
   const Arc& entry_arc = get_header<RequestHeader>(entry).arc;
   const Arc arc = part.value_or(entry_arc);
   if (!reservation.missing_ids_) {
     const double fraction = part ? arc.get_share() / entry_arc.get_share() : 1;
-    reservation.estimated_bytes_ = static_cast<size_t>(fraction * static_cast<double>(estimate_growth_bytes(entry)));
+    reservation.estimated_bytes_ = static_cast<size_t>(fraction * static_cast<double>(estimated_bytes));
     memory_.resize_reservation(0, reservation.estimated_bytes_);
     return reservation;
   }

@@ -14,11 +14,6 @@ namespace chainps {
 /// Memory is ample for an amount that is at most this fraction of what is free.
 inline constexpr size_t kAmpleMemoryDivisor = 16;
 
-/// A bound on the memory of the rows of `fragment` that needs no lookup. The worst case is a new row of Adam or FTRL
-/// for each id, from bfloat16 gradients. It does not hold for a fragment that assigns optimizer state, which can create
-/// a row of any size with 12 bytes.
-inline size_t estimate_growth_bytes(const Buffer& fragment) { return 6 * fragment.size(); }
-
 /// Reserves memory for the rows that one replica's retained and staged fragments will create. Applying a fragment
 /// cannot fail, so admission must count those rows before they exist. This is not replicated state.
 ///
@@ -60,8 +55,11 @@ class RowReservations {
   /// Reserves nothing unless `entry` is a fragment, and with `part` only its rows in that arc. The result must not
   /// outlive this object.
   [[nodiscard]] Reservation reserve_rows(const Buffer& entry, const std::optional<Arc>& part = {});
-  /// Whether reserve_rows(fragment) would reserve the estimate.
-  [[nodiscard]] bool is_memory_ample(const Buffer& fragment) const;
+  /// A bound on the memory of the rows of `fragment` that needs no lookup of a row. It does not hold for a fragment
+  /// that assigns optimizer state, which can create a row of any size with 12 bytes.
+  [[nodiscard]] size_t estimate_growth_bytes(const Buffer& fragment) const;
+  /// Whether reserve_rows(fragment) would reserve `estimated_bytes`, which is estimate_growth_bytes(fragment).
+  [[nodiscard]] bool is_memory_ample(const Buffer& fragment, size_t estimated_bytes) const;
   /// Returns the memory for the rows of `fragment` that neither exist nor are reserved.
   [[nodiscard]] size_t compute_growth_bytes(const Buffer& fragment) const;
 
