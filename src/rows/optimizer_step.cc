@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/simd.h"
 #include "base/value_check.h"
+#include "rows/constant_dim.h"
 
 namespace chainps {
 namespace {
@@ -172,24 +173,26 @@ struct FtrlStep {
 
 void apply_steps_without_decay(const Optimizer& optimizer, float learning_rate, size_t dim,
                                std::span<float* const> rows, const float* gradients, RowPrefetcher* prefetcher) {
-  const auto apply_steps = [&](auto step) {
-    run_vectorized([=] {
+  const auto make_kernel = [=](auto step) {
+    return [=](size_t row_dim) {
       for (size_t index = 0; index < rows.size(); ++index) {
         if (prefetcher != nullptr) prefetcher->prefetch_next_row();
-        if (float* row = rows[index]) step(dim, gradients + index * dim, row, row + dim);
+        if (float* row = rows[index]) step(row_dim, gradients + index * row_dim, row, row + row_dim);
       }
-    });
+    };
   };
+  // A constant dim would not help the optimizers that take a square root per value.
+  const auto apply_steps = [&](auto step) { run_vectorized([dim, kernel = make_kernel(step)] { kernel(dim); }); };
   const float epsilon = limit_below(optimizer.epsilon, kMinDivisor);
   switch (optimizer.kind) {
     case OptimizerKind::kSgd:
-      apply_steps(SgdStep{learning_rate});
+      run_with_constant_dim(dim, make_kernel(SgdStep{learning_rate}));
       break;
     case OptimizerKind::kAdagrad:
       apply_steps(AdagradStep{learning_rate, epsilon});
       break;
     case OptimizerKind::kRowWiseAdagrad:
-      apply_steps(RowWiseAdagradStep{learning_rate, epsilon});
+      run_with_constant_dim(dim, make_kernel(RowWiseAdagradStep{learning_rate, epsilon}));
       break;
     case OptimizerKind::kAdam:
       apply_steps(AdamStep{learning_rate, epsilon, optimizer.beta1, optimizer.beta2});
