@@ -21,7 +21,7 @@ class RowLookup {
  public:
   static constexpr size_t kCapacity = 1024;
   static constexpr size_t kMaxRunCount = 64;
-  static constexpr size_t kMaxSliceRowCount = 64;
+  static constexpr size_t kMaxSliceRowCount = RowStore::kMaxBatchSize;
 
   [[nodiscard]] size_t get_free_count() const { return run_count_ < kMaxRunCount ? kCapacity - count_ : 0; }
   /// Adds a run of 1 to get_free_count() ids. The caller will access the first `accessed_bytes` of each record, and an

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "rows/constant_dim.h"
 #include "rows/optimizer_step.h"
 #include "rows/row_lookup.h"
 
@@ -53,14 +54,14 @@ void RowTable::read_rows(std::span<const uint64_t> ids, float* values) const {
 }
 
 void RowTable::read_found_rows(const FoundRows& found, float* values) const {
-  const size_t dim = spec_.dim;
-  for (size_t index = 0; index < found.ids.size(); ++index, values += dim) {
-    if (found.prefetcher != nullptr) found.prefetcher->prefetch_next_row();
-    if (const float* row = found.rows[index]) {
-      std::copy_n(row, dim, values);
-    } else {
-      initializer_.fill_values(found.ids[index], values);
+  run_with_constant_dim(spec_.dim, [found, values](size_t dim) {
+    for (size_t index = 0; index < found.rows.size(); ++index) {
+      if (found.prefetcher != nullptr) found.prefetcher->prefetch_next_row();
+      if (const float* row = found.rows[index]) std::memcpy(values + index * dim, row, dim * sizeof(float));
     }
+  });
+  for (size_t index = 0; index < found.rows.size(); ++index) {
+    if (found.rows[index] == nullptr) initializer_.fill_values(found.ids[index], values + index * spec_.dim);
   }
 }
 
