@@ -72,7 +72,7 @@ class alignas(kCacheLineBytes) StorePartition {
   [[nodiscard]] std::optional<RingPosition> find_boundary_before(RingPosition position) const {
     if (position <= used_arc_.last || get_row_count() == 0) return std::nullopt;
     const uint64_t alignment = std::bit_floor(position ^ used_arc_.last);
-    return alignment > used_arc_.last - used_arc_.first ? std::optional(position & -alignment) : std::nullopt;
+    return alignment > (used_arc_.last - used_arc_.first) / 2 ? std::optional(position & -alignment) : std::nullopt;
   }
 
   /// Calls `visitor(record, position)` with each record.
