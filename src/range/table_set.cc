@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/test_hooks.h"
+#include "range/gradient_norms.h"
 #include "range/section_rows.h"
 #include "rows/optimizer_step.h"
 #include "rows/prefetch.h"
@@ -392,6 +393,9 @@ Outcome TableSet::check_sections(const Buffer& request, bool is_read) const {
     } else if (writes_optimizer_state(header.kind)) {
       Status status = validate_optimizer_states(spec, section.values);
       if (!status.is_ok()) outcome = {ReplyCode::kInvalidRequest, std::move(status.message)};
+    } else if (header.has_gradients()) {
+      const TableSpec& latest_spec = altered_record != nullptr ? altered_record->spec : spec;
+      if (latest_spec.optimizer.max_gradient_norm > 0) outcome = check_gradient_norms(section, latest_spec);
     }
   });
   if (outcome.is_ok() && !unknown_tables.empty()) outcome = {ReplyCode::kUnknownTable, std::move(unknown_tables)};
