@@ -91,7 +91,7 @@ With disk durability the servers' memory can be lost too, and managers then reco
   with the stored map and registry, so the existing exchange restores etcd. The write's cost per failover was not measured.
 
 The restore of a checkpoint must not revive the stored cluster. It leaves a map record of version 0 with a higher
-[restore generation](bug-16-servers-overwrite-their-map.md), whereas a wiped etcd has none.
+[restore generation](bugs/16-servers-overwrite-their-map.md), whereas a wiped etcd has none.
 
 ## Disk images
 
@@ -122,7 +122,7 @@ Several may be missing if all have returned under their names without data, beca
 also took a server's *earlier* process for its return, and forked the map in one of about a million seeds.
 
 A server that is left out gives no promise, and may have followed a lost map. It then
-[refuses the recovered one](bug-18-19-abandoned-history.md).
+[refuses the recovered one](bugs/18-19-abandoned-history.md).
 
 **An old data directory** lets a witness confirm although it took part in a lost epoch. Its partner in that epoch then decides. After
 a proven rollback, evicted, crashed and stopped servers therefore become witnesses whenever a directory confirms. A partner that
@@ -150,4 +150,4 @@ recovery that follows waits only for the servers of M's map. If A, B and every w
 No check in the manager closes this. Reading etcd's term before each swap would add a round trip to every failover, and the swap can
 also wait in the Raft log of M's member, which then has the longest log and commits it. The reachable processes see the same as if the two
 managers had lost power at the time of their images, and A and B had died. The managers therefore
-[wait for A and B too](bug-pending-swap-serves-old-rows.md), unless C has adopted their eviction.
+[wait for A and B too](bugs/pending-swap-serves-old-rows.md), unless C has adopted their eviction.

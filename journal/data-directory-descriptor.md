@@ -4,7 +4,7 @@
 
 Each file operation named its directory by path, and `resolve_path` guessed which directory the operator meant. Independent, model-run checks lost
 pushes in three ways: a directory was emptied, moved to another file system, or replaced by an empty one while its server synced pushes to it.
-Two [earlier attempts](bug-deleted-data-directory.md) and a [partial fix](bug-stop-misses-moved-directory.md) all kept acknowledging pushes after the
+Two [earlier attempts](bugs/deleted-data-directory.md) and a [partial fix](bugs/stop-misses-moved-directory.md) all kept acknowledging pushes after the
 change, so each had to guess where they belonged.
 
 ## Rules
@@ -43,7 +43,7 @@ Nine places combined name, address and directory, each in its own way, and `disk
 the durability is a field of its own, and `classify_restart` is the only comparison.
 
 - **First design: an ordered enum** (unrelated, address, name, directory). It hides the name of a process that also has the directory, and a recovery of
-  the map must tell those apart: a [copy of a directory](bug-exchanged-addresses-block-recovery.md) may start while the original runs. So the result has three flags.
+  the map must tell those apart: a [copy of a directory](bugs/exchanged-addresses-block-recovery.md) may start while the original runs. So the result has three flags.
 - **The id does not replace the markers.** With memory durability, a copy of the directory from before a process started has its id, but none of its synced
   logs, which would read as empty. Claims on data (`has_files_of`) therefore still need that process's marker.
 - **Copies are refused with either durability,** or each of two running servers would pass for a restart of the other.

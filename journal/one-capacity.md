@@ -2,9 +2,9 @@
 
 ## Problem
 
-A stop writes a server's replicas to its disk, but only memory limited what a server took. [The managers' accounting](bug-repairs-ignore-disk-space.md)
-compared measurements from different instants, and exempted crashes and evictions. It needed [three fixes](bug-stalls-for-disk-space.md), and
-left two ways to lose ranges at SIGKILL: a repair after a pause, and [synced entries](bug-synced-entries-fill-disk.md). An independent, model-run
+A stop writes a server's replicas to its disk, but only memory limited what a server took. [The managers' accounting](bugs/repairs-ignore-disk-space.md)
+compared measurements from different instants, and exempted crashes and evictions. It needed [three fixes](bugs/stalls-for-disk-space.md), and
+left two ways to lose ranges at SIGKILL: a repair after a pause, and [synced entries](bugs/synced-entries-fill-disk.md). An independent, model-run
 design review paused and stopped nine of twelve servers in turn, and the last three hung on `ENOSPC`.
 
 ## Rule

@@ -3,7 +3,7 @@
 ## The problem
 
 A step needs every range, so any pause of any server stops every loop. `push_async` existed, but a job awaited each push before it sent the next
-(bug-56-pushes-in-flight.md), `Optimizer.step()` never used it, and a job prefetched one batch and saved synchronously.
+(bugs/56-pushes-in-flight.md), `Optimizer.step()` never used it, and a job prefetched one batch and saved synchronously.
 
 ## Decisions
 

@@ -3,7 +3,7 @@
 ## Problem
 
 `test_crash_during_large_pushes_does_not_fill_the_disks` once timed out in CI. An independent, model-run stress check found that the disks did fill, which
-the test never checked: 189 `ENOSPC` in 37 rounds, each of which stopped the range for 1 s. [The budget](bug-11-large-pushes-fill-disk.md) bounded the bytes in
+the test never checked: 189 `ENOSPC` in 37 rounds, each of which stopped the range for 1 s. [The budget](bugs/11-large-pushes-fill-disk.md) bounded the bytes in
 flight, but never below 2 MiB unless a snapshot was due. A snapshot that did not fit was not due, so pushes then went on until the disk was full.
 
 ## Rule

@@ -4,7 +4,7 @@
 
 A restart runs the code outside the batches again. Release 0.3.0 guessed, for each write and each local change there, whether it
 was a repeat: by the factors of learning rates, by records of "later stages", by empty optimizer states. Two programs make the
-same calls and need opposite results, so each fix broke another program; see bug-regressions-of-pytorch-fixes.md.
+same calls and need opposite results, so each fix broke another program; see bugs/regressions-of-pytorch-fixes.md.
 
 The replacement has two rules. Writes happen only in a batch or in `run_once`. At the saved position, the objects return to their saved state.
 Two amendments keep common programs working or safe, and were tried on an abstract model first (`tests/python/test_restart_model.py`:

@@ -174,7 +174,7 @@ Four of 3,000,000 seeds failed on 03eaec3.
 - **4233237344 and 4233432953: two maps have one version.** Two such reversions recover from the same map, apparently with different witnesses.
 - **4234404638: a range is reported lost** after a rollback and an orderly stop, because its former member has no snapshot. The cause is unknown.
 
-The first three needed a recovery without one live server of a range, which [no longer happens](bug-17-unmarked-rollback.md). The fourth
+The first three needed a recovery without one live server of a range, which [no longer happens](bugs/17-unmarked-rollback.md). The fourth
 was not explained, and its schedule cannot be replayed on later commits. Later sweeps found false losses without any rollback, which
 may have the same cause.
 

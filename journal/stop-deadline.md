@@ -1,7 +1,7 @@
 # One deadline for the drain of a stop
 
 **Problem.** A drain on SIGTERM had three timeouts that depended on the map: 10 s by default, none if a neighbour was stopped or the durability was disk,
-and 10 s whatever the option if all members of a range were stopping. Each was the repair of the one before ([history](bug-drain-outlasts-grace-period.md)).
+and 10 s whatever the option if all members of a range were stopping. Each was the repair of the one before ([history](bugs/drain-outlasts-grace-period.md)).
 They were wrong in both directions. One drain outlasted SIGKILL without a save. An independent, model-run stress test showed the opposite on spot machines, whose disks vanish:
 
 - Three members of a range, with 120 s and `--drain-timeout 110`, gave up after 10 s on copies that needed 25 s.

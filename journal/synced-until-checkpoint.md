@@ -2,7 +2,7 @@
 
 **Problem.** With memory durability, the first epoch after a restart outdated the files of the stop. A crash of all servers before the next periodic checkpoint, up to
 600 s later, lost everything since the previous one, or the whole model. The launcher covered its own servers with a backup of etcd and their directories, which had
-[six defects](bug-crash-during-recovery.md) and could not work on several machines.
+[six defects](bugs/crash-during-recovery.md) and could not work on several machines.
 
 ## Options
 
