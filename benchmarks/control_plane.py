@@ -6,10 +6,12 @@ A case is SCENARIO:SERVERS or SCENARIO:SERVERS:CORES. Uses the `chainps` on PATH
 import argparse
 import json
 import os
+import re
 import signal
 import subprocess
 import time
 import urllib.request
+from collections import Counter
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -122,11 +124,23 @@ def measure_doubling(cluster: LargeCluster, arguments: argparse.Namespace) -> Fi
             opener.open(f"http://{cluster.host}:{cluster.get_manager_port(0) + 1}/live").close()
             longest_answer_s = max(longest_answer_s, time.monotonic() - request_time)
             time.sleep(0.005)
+    settled.result()
     return {
         "settled_s": round(time.monotonic() - start_time, 1),
-        "maps": settled.result()["map_version"],
         "longest_manager_answer_ms": round(1000 * longest_answer_s),
         "evictions": len(cluster.list_evicted_servers()),
+    }
+
+
+def summarize_costs(cluster: LargeCluster) -> Figures:
+    """Since the start: the CPU time of the running processes, the maps, and why servers or connections failed."""
+    logs = "".join(path.read_text() for path in cluster.directory.glob("*.log"))
+    causes = re.findall(r"(?:server \S+ evicted|connection with \S+ failed): ([^\n(]*)", logs)
+    return {
+        "manager_cpu_s": round(max(get_cpu_s(p.pid) for p in cluster.managers if p.poll() is None), 1),
+        "server_cpu_s": round(sum(get_cpu_s(p.pid) for p in cluster.servers if p.poll() is None)),
+        "maps": len(set(re.findall(r" map (\d+): ", logs))),
+        "causes": Counter(re.sub(r"\d+", "N", cause).strip() for cause in causes),
     }
 
 
@@ -157,6 +171,7 @@ def run_case(directory: Path, case: str, arguments: argparse.Namespace) -> Figur
             figures |= SCENARIOS[scenario](cluster, arguments)
         except (OSError, RuntimeError, subprocess.TimeoutExpired) as error:
             figures |= {"error": str(error), "evictions": len(cluster.list_evicted_servers())}
+        figures |= summarize_costs(cluster)
     os.sched_setaffinity(0, cores)
     return figures
 

@@ -20,6 +20,9 @@
 namespace chainps {
 namespace {
 
+/// The heartbeats of a large cluster cost less in batches, and no decision needs them sooner.
+constexpr Duration kPollingInterval = 2ms;
+
 HostPort choose_metrics_address(const ManagerOptions& options, const Listener& listener) {
   const HostPort address = HostPort::parse(listener.get_address());
   return options.metrics_port == 0 ? address.add_port_offset(1) : HostPort{address.host, options.metrics_port};
@@ -58,6 +61,7 @@ struct ManagerProcess::State {
         restores(
             options.cluster, generation, std::bind_front(&State::query_unfinished_restore, this),
             [this](const RestoreStatus& status) { loop.post([this, status] { node.set_restore_status(status); }); }) {
+    loop.post([this] { loop.set_polling_interval(kPollingInterval); });
     listener.start({{&loop, &stop_tokens}});
     write_log("manager {} listens on {}", options.manager_index, listener.get_address());
   }

@@ -215,7 +215,8 @@ void FailureDetector::record_probe_state(ServerId server, ProbeState state) {
 }
 
 bool FailureDetector::needs_probe(ServerIndex& index, const ServerView& server, TimePoint now) const {
-  if (!server.state) return server.is_heard_within(failure_timeout_, now);
+  // A manager that is behind must not repeat the handshakes of all new servers.
+  if (!server.state) return server.is_heard_within(kWorkingServerTimeoutFactor * failure_timeout_, now);
   if (has_crashed(*server.state)) return false;
   // A machine that loses power leaves the connection open. Only a new one shows that its address has another server.
   const auto has_taken_address = [&](const ServerView* other) {
@@ -297,7 +298,7 @@ void FailureDetector::handle_tick(TimePoint now) {
   if (2 * heard_count < available_count) cut_off_time_ = now;
   suspicion_.handle_tick(servers_);
   update_link_health(servers_, failure_timeout_, now);
-  plan_surveys(map_, servers_, failure_timeout_, now);
+  plan_surveys(map_, servers_, get_silence_timeout(), now);
 }
 
 std::optional<SurveyRequest> FailureDetector::take_survey_request(ServerId id) {
@@ -326,7 +327,7 @@ std::vector<ServerId> FailureDetector::list_suspects(TimePoint now) const {
   std::vector<ServerId> suspects;
   if (!is_witness(now)) return suspects;
   for (const auto& [id, server] : servers_) {
-    if (server.state && !has_crashed(*server.state) && server.get_silence(now) >= failure_timeout_) {
+    if (server.state && !has_crashed(*server.state) && server.get_silence(now) >= get_silence_timeout()) {
       suspects.push_back(id);
     }
   }
@@ -362,6 +363,7 @@ std::optional<ServerFailure> FailureDetector::find_silent_failure(ServerIndex& i
     if (link == neighbour->links.end() || !neighbour->is_working(failure_timeout_, now)) continue;
     if (link->second.silence < report_lifetime_) timeout = working_factor * failure_timeout_;
   }
+  timeout = std::max(timeout, get_silence_timeout());
   if (std::min(silence, now - cut_off_time_) < timeout || count_suspecting_peers(server.info.id, now) == 0)
     return std::nullopt;
   return ServerFailure{server.info.id, ServerState::kEvicted,
@@ -403,7 +405,7 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
   crashes_.collect_observations(servers_, now, observations);
   const bool is_current = has_current_view(now);
   ServerIndex index(servers_);
-  AdmissionCheck admission(map, servers_, failure_timeout_, now);
+  AdmissionCheck admission(map, servers_, get_silence_timeout(), now);
   std::map<ServerId, ServerFailure> witnessed_failures;
   if (is_current) {
     for (const ServerFailure& failure : suspicion_.list_failures(map, servers_, now))
@@ -427,7 +429,7 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
     }
   }
   if (is_current && observations.failures.empty()) {
-    observations.failures = find_link_failures(map, servers_, failure_timeout_, now);
+    observations.failures = find_link_failures(map, servers_, get_silence_timeout(), now);
   }
   if (!observations.failures.empty()) observations.silent_servers = list_silent_servers(servers_, now);
   return observations;

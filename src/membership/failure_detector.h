@@ -48,6 +48,10 @@ class FailureDetector {
   [[nodiscard]] std::vector<StoredRegistryReport> list_suspected_registries(TimePoint now) const;
   [[nodiscard]] Observations get_observations(const ClusterMap& map, TimePoint now) const;
   [[nodiscard]] const ServerViews& get_servers() const { return servers_; }
+  /// Returns the failure timeout or, if that is longer, Suspicion::get_overload_timeout().
+  [[nodiscard]] Duration get_silence_timeout() const {
+    return std::max(failure_timeout_, suspicion_.get_overload_timeout());
+  }
   /// Whether this manager has run, and has heard at least half of the servers, throughout the last failure timeout.
   [[nodiscard]] bool is_witness(TimePoint now) const;
 

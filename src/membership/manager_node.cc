@@ -346,6 +346,7 @@ void ManagerNode::handle_tick() {
   // Most reports are no newer than this interval, and each pass over the servers costs in proportion to it.
   const Duration report_interval = get_heartbeat_interval(get_map().servers.size());
   const bool is_review_due = ++tick_count_ % (report_interval / kHeartbeatInterval) == 0;
+  progress_.set_silence_timeout(detector_.get_silence_timeout());
   if (is_review_due) progress_.handle_tick(transport_.get_time(), report_interval);
   peers_.send_suspects(detector_.list_suspects(transport_.get_time()), detector_.get_crash_votes(),
                        detector_.list_suspected_registries(transport_.get_time()));

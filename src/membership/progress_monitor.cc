@@ -157,7 +157,7 @@ void ProgressMonitor::update_ranges(TimePoint now) {
 
 // An eviction adds the load of its copies. If that made the next server seem faulty, no repair would ever end.
 Duration ProgressMonitor::get_progress_timeout() const {
-  return 2 * failure_timeout_ * std::max<int64_t>(1, std::ssize(eviction_times_));
+  return 2 * silence_timeout_ * std::max<int64_t>(1, std::ssize(eviction_times_));
 }
 
 std::string ProgressMonitor::describe_map_fault(const ServerView& server, const ServerProgress& progress) const {

@@ -29,6 +29,8 @@ class ProgressMonitor {
 
   /// Call it every `interval`.
   void handle_tick(TimePoint now, Duration interval = kHeartbeatInterval);
+  /// See FailureDetector::get_silence_timeout().
+  void set_silence_timeout(Duration timeout) { silence_timeout_ = timeout; }
   [[nodiscard]] std::vector<ServerFailure> list_failures() const;
   void remove_faulty_candidates(std::vector<ServerInfo>& candidates) const;
   [[nodiscard]] std::set<ServerId> list_slow_servers() const { return slow_servers_.list_replaced_servers(); }
@@ -85,6 +87,7 @@ class ProgressMonitor {
   const ClusterMap& map_;
   const ServerViews& servers_;
   Duration failure_timeout_;
+  Duration silence_timeout_ = failure_timeout_;
   Duration tick_interval_{};
   SlowServerDetector slow_servers_{map_, servers_, failure_timeout_ / 2};
   std::map<ServerId, ServerProgress> heard_servers_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include <map>
 #include <set>
 
@@ -57,7 +59,7 @@ class ServerChannels {
 
   Transport& transport_;
   const Registry& registry_;
-  std::map<ConnectionId, Channel> channels_;
+  boost::unordered_flat_map<ConnectionId, Channel> channels_;
   ClusterId cluster_id_{};
   MapVersion map_version_{};
   MapFrames map_frames_;

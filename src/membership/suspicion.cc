@@ -19,6 +19,8 @@ constexpr Duration kBurstTimeout = 3s;
 /// From this many servers on, the jitter of the worst sixteenth applies to all, instead of that of the median: with
 /// more servers, a rare delay happens to some server more often.
 constexpr size_t kMinTailJitterCount = 32;
+/// In an overloaded cluster of that size, the longest silence of a live server is up to this multiple of the median's.
+constexpr int kOverloadJitterFactor = 10;
 
 }  // namespace
 
@@ -56,6 +58,11 @@ void Suspicion::handle_tick(ServerViews& servers) {
   const auto common = jitters.begin() + std::ssize(jitters) * (jitters.size() < kMinTailJitterCount ? 8 : 15) / 16;
   std::ranges::nth_element(jitters, common);
   common_jitter_ = jitters.empty() ? Duration{} : *common;
+  overload_timeout_ = {};
+  if (jitters.size() < kMinTailJitterCount || is_bug_seeded("overload_is_ignored")) return;
+  const auto median = jitters.begin() + std::ssize(jitters) / 2;
+  std::nth_element(jitters.begin(), median, common);
+  overload_timeout_ = kOverloadJitterFactor * *median;
 }
 
 Duration Suspicion::get_timeout(const ServerView& server) const {
@@ -66,7 +73,8 @@ Duration Suspicion::get_timeout(const ServerView& server) const {
 }
 
 bool Suspicion::is_overdue(const ServerView& server, TimePoint now) const {
-  return server.is_available() && server.get_silence_since_admission(now) >= get_timeout(server);
+  return server.is_available() &&
+         server.get_silence_since_admission(now) >= std::max(get_timeout(server), overload_timeout_);
 }
 
 bool Suspicion::was_recently_silent(const ServerView& server, TimePoint now) const {
@@ -122,7 +130,8 @@ std::optional<ServerFailure> Suspicion::find_failure(const ClusterMap& map, cons
   if (!server.is_available() || server.is_presumed_dead() || silence <= kHeartbeatInterval) return std::nullopt;
   if (silence >= min_timeout_ && !is_overdue(server, now))
     record_probe(server.backoff_timeout > silence ? "timeout_backed_off" : "timeout_follows_jitter");
-  const Duration timeout = get_eviction_timeout(map, servers, server, has_other_failure, now);
+  const Duration timeout =
+      std::max(get_eviction_timeout(map, servers, server, has_other_failure, now), overload_timeout_);
   if (silence < timeout) return std::nullopt;
   const auto is_witness = [&](const ThreadView& thread) {
     const auto is_silent = [&](const LinkReport& link) {

@@ -24,6 +24,9 @@ class Suspicion {
   void handle_tick(ServerViews& servers);
 
   [[nodiscard]] Duration get_timeout(const ServerView& server) const;
+  /// Invariant: while most servers of a large cluster are late, no delay below this is a fault. An eviction would add
+  /// maps, handshakes and copies to the overload. A failed zone is a minority, and a crash needs no timeout.
+  [[nodiscard]] Duration get_overload_timeout() const { return overload_timeout_; }
   [[nodiscard]] bool is_overdue(const ServerView& server, TimePoint now) const;
   /// Whether its silence explains an eviction that takes effect now.
   [[nodiscard]] bool was_recently_silent(const ServerView& server, TimePoint now) const;
@@ -44,6 +47,7 @@ class Suspicion {
   Duration min_timeout_;
   Duration max_timeout_;
   Duration common_jitter_{};
+  Duration overload_timeout_{};
   // The latest run of state changes, none of which was kBurstTimeout after the one before.
   std::set<ServerId> changed_servers_;  // Only as many as make a burst.
   TimePoint last_change_time_;

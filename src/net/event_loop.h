@@ -36,6 +36,8 @@ class EventLoop final : public Transport {
   void run_iteration(Duration max_wait);
   /// Makes the current or next run() return, after the tasks posted so far.
   void stop();
+  /// See Poller.
+  void set_polling_interval(Duration interval) { poller_.set_polling_interval(interval); }
   /// Runs `task` on the loop's thread. Tasks run in the order of posting.
   void post(std::function<void()> task);
   /// Thread-safe. Takes over a connection that a Listener has accepted.

@@ -17,7 +17,6 @@ namespace {
 // So does a loop with few sockets: clients that wait for each reply send nothing during a sleep.
 constexpr size_t kMinBusyDescriptorCount = 160;
 constexpr int kSleepCountAfterBusyPoll = 8;
-constexpr Duration kPollingInterval = 250us;
 
 }  // namespace
 
@@ -55,12 +54,12 @@ std::span<const epoll_event> Poller::wait_until(TimePoint deadline) {
   std::span events = poll_events(remaining_sleep_count_ > 0 ? TimePoint::min() : deadline);
   if (const TimePoint now = TimePoint::clock::now(); events.empty() && remaining_sleep_count_ > 0 && deadline > now) {
     --remaining_sleep_count_;
-    std::this_thread::sleep_for(std::min(deadline - now, kPollingInterval));
+    std::this_thread::sleep_for(std::min(deadline - now, polling_interval_));
     events = poll_events(TimePoint::min());
   }
   if (!events.empty() && descriptor_count_ >= kMinBusyDescriptorCount) {
     const TimePoint now = TimePoint::clock::now();
-    const bool is_busy = now - std::exchange(event_time_, now) < kSleepCountAfterBusyPoll * kPollingInterval;
+    const bool is_busy = now - std::exchange(event_time_, now) < kSleepCountAfterBusyPoll * polling_interval_;
     if (is_busy) remaining_sleep_count_ = kSleepCountAfterBusyPoll;
   }
   return events;

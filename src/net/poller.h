@@ -29,6 +29,9 @@ class Poller {
   /// Call it before closing: close() leaves the registration in place while a new child process has a copy.
   void remove_descriptor(int descriptor);
 
+  /// How long a busy loop with many descriptors lets its input accumulate.
+  void set_polling_interval(Duration interval) { polling_interval_ = interval; }
+
   /// May return early. The result is valid until the next call. Successive calls rotate through all ready descriptors.
   std::span<const epoll_event> wait_until(TimePoint deadline);
   /// Like wait_until(), for a thread that expects no input: it neither polls nor wakes for an earlier call's deadline.
@@ -39,6 +42,7 @@ class Poller {
   bool change_registration(int operation, int descriptor, uint64_t token, uint32_t events);
   std::span<const epoll_event> poll_events(TimePoint deadline);
 
+  Duration polling_interval_ = 250us;
   int remaining_sleep_count_ = 0;
   size_t descriptor_count_ = 0;
   FileDescriptor epoll_;

@@ -7,6 +7,9 @@ namespace {
 
 /// Periodic ticks are this late without any fault.
 constexpr Duration kTickTolerance = 5ms;
+/// A server that has had no map for this long assumes that its cluster waits for this many servers to start.
+constexpr Duration kSmallClusterStartTime = 1s;
+constexpr size_t kAssumedServerCount = 1000;
 
 bool has_delayed_link(const ServerHeartbeat& heartbeat, Duration min_delay) {
   return std::ranges::any_of(heartbeat.links,
@@ -29,6 +32,11 @@ uint64_t hash_heartbeat_state(ServerHeartbeat heartbeat, Duration min_link_delay
 }
 
 }  // namespace
+
+Duration HeartbeatSender::get_interval() const {
+  const bool is_waiting = map_.servers.empty() && transport_.get_time() - start_time_ >= kSmallClusterStartTime;
+  return get_heartbeat_interval(is_waiting ? kAssumedServerCount : map_.servers.size());
+}
 
 void HeartbeatSender::record_report(uint32_t thread_index, Report report, TimePoint build_time) {
   const TimePoint now = transport_.get_time();
@@ -72,7 +80,7 @@ void HeartbeatSender::send_reports() {
   }
   send_timer_.cancel();
   send_time_ = now;
-  deadline_ = managers_.send_reports(reports) ? now + get_interval() : now;
+  deadline_ = managers_.send_reports(reports, get_interval()) ? now + get_interval() : now;
 }
 
 }  // namespace chainps

@@ -32,13 +32,14 @@ class HeartbeatSender {
     bool is_sent = false;
   };
 
-  [[nodiscard]] Duration get_interval() const { return get_heartbeat_interval(map_.servers.size()); }
+  [[nodiscard]] Duration get_interval() const;
   void send_reports();
 
   Transport& transport_;
   ManagerConnections& managers_;
   const ClusterMap& map_;
   std::map<uint32_t, Thread> threads_;
+  TimePoint start_time_ = transport_.get_time();
   TimePoint send_time_;
   TimePoint deadline_;  // By which the managers expect the next write.
   Timer send_timer_{transport_, [this] { send_reports(); }};

@@ -2,13 +2,12 @@
 
 #include "base/containers.h"
 #include "wire/chain_messages.h"
-#include "wire/control_messages.h"
 
 namespace chainps {
 namespace {
 
 /// Managers do not answer heartbeats, so only a ping reveals a connection that no longer carries them.
-constexpr Duration kManagerPingInterval = 1s;
+constexpr int kReportsPerPing = 20;
 
 /// Invariant: a worker is reported as expired only while it has no connection. It may have reconnected since `frame`
 /// was built, and otherwise the next sweep reports it again.
@@ -27,11 +26,11 @@ ManagerConnections::ManagerConnections(Transport& transport, const std::vector<s
   for (const std::string& address : addresses) managers_.push_back({address});
 }
 
-bool ManagerConnections::send_reports(const std::vector<ThreadReport>& reports) {
+bool ManagerConnections::send_reports(const std::vector<ThreadReport>& reports, Duration interval) {
   const bool is_ping_due = transport_.get_time() >= next_ping_time_;
-  if (is_ping_due) next_ping_time_ = transport_.get_time() + kManagerPingInterval;
+  if (is_ping_due) next_ping_time_ = transport_.get_time() + kReportsPerPing * interval;
   bool is_complete = true;
-  for (auto& [address, connection, is_open, skipped_reports] : managers_) {
+  for (auto& [address, connection, is_open, unanswered_ping_count, skipped_reports] : managers_) {
     if (connection == ConnectionId{}) connection = transport_.open_connection({address}, *this);
     if (transport_.get_queued_bytes(connection) > 0) {
       skipped_reports = reports;
@@ -43,7 +42,9 @@ bool ManagerConnections::send_reports(const std::vector<ThreadReport>& reports) 
       send_on_channel(transport_, make_channel(connection, thread_index), frame);
     if (!is_ping_due) continue;
     transport_.send_frame(connection, encode_message(LinkPing{}));
-    transport_.expect_input(connection);
+    // The manager of a large cluster may be seconds behind, and would stay so if all servers replaced their
+    // connections.
+    if (++unanswered_ping_count > (interval > kHeartbeatInterval ? 1 : 0)) transport_.expect_input(connection);
   }
   return is_complete;
 }
@@ -59,6 +60,7 @@ void ManagerConnections::handle_open(ConnectionId connection) {
 }
 
 void ManagerConnections::handle_frame(ConnectionId connection, Buffer frame) {
+  find_element(managers_, connection, &Manager::connection)->unanswered_ping_count = 0;
   const std::optional<ConnectionId> channel = channels_.route_frame(connection, frame);
   if (channel && get_frame_type(frame) != LinkPing::kType) frame_handler_(*channel, frame);
 }
@@ -68,6 +70,7 @@ void ManagerConnections::handle_close(ConnectionId connection, CloseReason /*rea
   Manager& manager = *find_element(managers_, connection, &Manager::connection);
   manager.connection = {};
   manager.is_open = false;
+  manager.unanswered_ping_count = 0;
 }
 
 }  // namespace chainps

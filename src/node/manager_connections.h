@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "wire/control_messages.h"
 #include "wire/thread_channels.h"
 
 namespace chainps {
@@ -23,8 +24,8 @@ class ManagerConnections final : public ConnectionHandler {
   ManagerConnections(Transport& transport, const std::vector<std::string>& addresses, FrameHandler frame_handler);
 
   /// Reconnects where necessary. Skips a manager for which earlier frames are still queued, and returns false if its
-  /// connection is open.
-  bool send_reports(const std::vector<ThreadReport>& reports);
+  /// connection is open. `interval` is that of the periodic reports.
+  bool send_reports(const std::vector<ThreadReport>& reports, Duration interval = kHeartbeatInterval);
 
   void handle_open(ConnectionId connection) override;
   void handle_frame(ConnectionId connection, Buffer frame) override;
@@ -35,6 +36,7 @@ class ManagerConnections final : public ConnectionHandler {
     std::string address;
     ConnectionId connection{};
     bool is_open = false;
+    int64_t unanswered_ping_count = 0;
     std::vector<ThreadReport> skipped_reports;  // The latest, unless those were sent.
   };
 

@@ -13,11 +13,11 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using Numbers = std::set<uint64_t>;
 
-/// Servers 1 to 6 are neighbours in a ring, and server 7 is a spare.
+/// Servers 1 to `ring_size` are neighbours in a ring, and the next one is a spare.
 class FailureDetectorTest : public testing::Test {
  public:
-  explicit FailureDetectorTest(const ManagerSettings& settings = {.min_failure_timeout = 500ms})
-      : detector(settings, /*has_peers=*/true, now) {
+  explicit FailureDetectorTest(const ManagerSettings& settings = {.min_failure_timeout = 500ms}, uint32_t ring_size = 6)
+      : ring_size(ring_size), detector(settings, /*has_peers=*/true, now) {
     map.version = MapVersion{1};
     detector.update_map(map, now);
     for (const ServerRecord& server : map.servers) detector.record_probe_state(server.info.id, ProbeState::kOpen);
@@ -29,7 +29,7 @@ class FailureDetectorTest : public testing::Test {
     Numbers failed;
     for (const TimePoint end = now + duration; now < end;) {
       now += kHeartbeatInterval;
-      for (uint64_t server = 1; server <= 7; ++server) {
+      for (uint64_t server = 1; server <= ring_size + 1; ++server) {
         if (!unheard.contains(server)) detector.record_heartbeat(make_heartbeat(server), ConnectionId{server}, now);
       }
       if (!peer_suspects.empty()) detector.record_suspects({1, peer_suspects}, now);
@@ -41,7 +41,7 @@ class FailureDetectorTest : public testing::Test {
 
   ServerHeartbeat make_heartbeat(uint64_t server) {
     ServerHeartbeat heartbeat{.server = make_server(server), .map_version = map.version};
-    if (server == 7) return heartbeat;
+    if (server > ring_size) return heartbeat;
     for (const uint64_t peer : list_neighbours(server)) {
       const Duration silence = get_cut_duration(peer, server);
       const Duration delay = slow.contains(server) || slow.contains(peer) ? 400ms : 1ms;
@@ -52,7 +52,9 @@ class FailureDetectorTest : public testing::Test {
     return heartbeat;
   }
 
-  static Numbers list_neighbours(uint64_t server) { return {server % 6 + 1, (server + 4) % 6 + 1}; }
+  [[nodiscard]] Numbers list_neighbours(uint64_t server) const {
+    return {server % ring_size + 1, (server + ring_size - 2) % ring_size + 1};
+  }
   Duration get_cut_duration(uint64_t from, uint64_t to) {
     return cut_times.contains({from, to}) ? now - cut_times[{from, to}] : 0ms;
   }
@@ -67,8 +69,9 @@ class FailureDetectorTest : public testing::Test {
   }
   [[nodiscard]] Observations get_observations() const { return detector.get_observations(map, now); }
 
+  uint32_t ring_size;
   TimePoint now{1h};
-  ClusterMap map = create_initial_map(make_servers(6, 1), 6, 3);
+  ClusterMap map = create_initial_map(make_servers(ring_size, 1), ring_size, 3);
   FailureDetector detector;
   Numbers unheard;
   Numbers slow;
@@ -80,13 +83,13 @@ class FailureDetectorTest : public testing::Test {
 
 class AdaptiveTimeoutTest : public FailureDetectorTest {
  public:
-  AdaptiveTimeoutTest() : FailureDetectorTest(ManagerSettings{}) {}
+  explicit AdaptiveTimeoutTest(uint32_t ring_size = 6) : FailureDetectorTest(ManagerSettings{}, ring_size) {}
 
   /// Isolates `server` until it is evicted, readmits it, and returns the duration of its silence.
   Duration measure_timeout(uint64_t server) {
     const TimePoint start_time = now;
     isolate_server(server);
-    while (run_for(kHeartbeatInterval).empty() && now - start_time < 1s) {
+    while (run_for(kHeartbeatInterval).empty() && now - start_time < 5s) {
     }
     const Duration timeout = now - start_time;
     set_state(server, ServerState::kEvicted);
@@ -161,6 +164,34 @@ TEST_F(AdaptiveTimeoutTest, AServerThatReturnsBeforeTheMapArrivesGetsNoQuarantin
   end_isolation();
   set_state(2, ServerState::kEvicted);
   EXPECT_THAT(get_observations().candidates, ElementsAre(make_server(2)));
+}
+
+class LargeClusterTimeoutTest : public AdaptiveTimeoutTest {
+ public:
+  LargeClusterTimeoutTest() : AdaptiveTimeoutTest(/*ring_size=*/48) { run_for(5s); }
+
+  /// Delays the heartbeats of servers 1 to `server_count` by 200 ms.
+  void delay_heartbeats(uint64_t server_count) {
+    for (uint64_t server = 1; server <= server_count; ++server) unheard.insert(server);
+    EXPECT_THAT(run_for(200ms), IsEmpty());
+    end_isolation();
+  }
+};
+
+TEST_F(LargeClusterTimeoutTest, ASilenceOrACutMustOutlastTheDelaysOfMostServers) {
+  delay_heartbeats(30);
+  EXPECT_EQ(measure_timeout(40), 1400ms);
+  run_for(30s);
+  EXPECT_EQ(measure_timeout(41), 100ms);
+  delay_heartbeats(30);
+  cut_link(44, 45);
+  EXPECT_THAT(run_for(2s), IsEmpty());
+  EXPECT_THAT(run_for(1s), testing::SizeIs(1));
+}
+
+TEST_F(LargeClusterTimeoutTest, TheDelaysOfOneZoneDoNotExtendTheFailureTimeout) {
+  delay_heartbeats(16);
+  EXPECT_EQ(measure_timeout(40), 500ms);
 }
 
 TEST_F(FailureDetectorTest, EvictsAdjacentSilentServersWithoutAnotherManager) {
