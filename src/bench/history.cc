@@ -20,6 +20,8 @@ struct FileHeader {
   uint64_t checksum = 0;
 };
 
+}  // namespace
+
 History read_history(const std::filesystem::path& path) {
   const std::string content = read_file(path);
   const auto bytes = std::as_bytes(std::span(content));
@@ -34,8 +36,6 @@ History read_history(const std::filesystem::path& path) {
   }
   return std::move(*history);
 }
-
-}  // namespace
 
 void write_history(const std::filesystem::path& path, const History& history) {
   std::string content(sizeof(FileHeader) + get_encoded_size(history), '\0');

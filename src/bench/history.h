@@ -110,6 +110,8 @@ struct History {
   RunSpec spec;
   Shard shard;
   double start_unix_s = 0;
+  Interval fill_interval;     // In which the shard prefilled its rows.
+  Interval connect_interval;  // In which its workers opened their sessions and made their first pulls.
   double expiry_end_s = 0;    // By then, the tables have lost their ttl_s.
   uint32_t server_count = 0;  // Serving at the start.
   std::vector<WorkerHistory> workers;
@@ -120,6 +122,7 @@ struct History {
 };
 
 void write_history(const std::filesystem::path& path, const History& history);
+History read_history(const std::filesystem::path& path);
 /// Throws unless `paths` hold each shard of one run exactly once.
 History merge_history_files(const std::vector<std::filesystem::path>& paths);
 

@@ -39,7 +39,8 @@ WorkloadRun::WorkloadRun(Testbed& testbed, const Workload& workload, const RunOp
                    .total_step_count = workload.worker_count * workload.get_max_step_count() + options.extra_step_count,
                    .step_interval_s = workload.step_interval_ms / 1000,
                    .ranks_per_session = workload.ranks_per_session}},
-      client_(connect_client(testbed.get_cluster_file())) {
+      client_(connect_client(testbed.get_cluster_file())),
+      fill_begin_time_(get_current_time()) {
   for (const BenchTable& table : open_tables(client_, workload, spec_)) {
     const TableWorkload& layout = table.plan.get_table();
     if (!layout.prefill) continue;
@@ -47,6 +48,7 @@ WorkloadRun::WorkloadRun(Testbed& testbed, const Workload& workload, const RunOp
                    static_cast<double>(table.get_value_count(layout.row_count)) * sizeof(float) / 1e9);
     prefill_table(testbed.get_cluster_file(), table, shard_);
   }
+  fill_end_time_ = get_current_time();
 }
 
 History WorkloadRun::run_load(const Workload& workload) { return execute_load(workload, /*is_probe=*/false); }
@@ -63,6 +65,7 @@ TimePoint WorkloadRun::start_workers(const Workload& workload) {
                                      .cpus = testbed_.get_worker_cpus(),
                                      .is_cluster_local = testbed_.get_local_cluster() != nullptr});
   workers_->start_processes();
+  connect_end_time_ = get_current_time();
   set_expiry(workload, /*is_enabled=*/true);
   if (shard_.count > 1) wait_for_shards(client_, spec_, shard_);
   const TimePoint start_time = get_current_time() + kStartDelay;
@@ -74,10 +77,13 @@ TimePoint WorkloadRun::start_workers(const Workload& workload) {
 
 History WorkloadRun::execute_load(const Workload& workload, bool is_probe) {
   if (!is_probe) print_progress("Training with {} workers for {} s", workload.worker_count, workload.duration_s);
+  const TimePoint connect_begin_time = get_current_time();
   const TimePoint start_time = start_workers(workload);
   const TimePoint end_time = start_time + to_duration(workload.duration_s);
   History history{
       .spec = spec_, .shard = shard_, .start_unix_s = to_seconds(std::chrono::system_clock::now().time_since_epoch())};
+  history.fill_interval = {to_seconds(fill_begin_time_ - start_time), to_seconds(fill_end_time_ - start_time)};
+  history.connect_interval = {to_seconds(connect_begin_time - start_time), to_seconds(connect_end_time_ - start_time)};
   history.server_count =
       std::ranges::count(monitor_.get_status()->map.servers, ServerState::kServing, &ServerRecord::state);
 

@@ -41,6 +41,9 @@ class WorkloadRun {
   ClusterMonitor monitor_;
   RunSpec spec_;
   Client client_;
+  TimePoint fill_begin_time_;
+  TimePoint fill_end_time_;
+  TimePoint connect_end_time_;
   std::optional<SharedRunState> state_;
   std::optional<WorkerPool> workers_;
   std::optional<FaultInjector> injector_;

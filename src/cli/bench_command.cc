@@ -9,6 +9,7 @@
 #include "bench/fault_impact.h"
 #include "bench/progress.h"
 #include "bench/report.h"
+#include "bench/spans.h"
 #include "bench/waiting.h"
 #include "bench/worker_process.h"
 #include "bench/workload_run.h"
@@ -178,6 +179,16 @@ void add_check_command(CLI::App& app, const std::shared_ptr<BenchArguments>& arg
   });
 }
 
+void add_spans_command(CLI::App& app) {
+  const auto files = std::make_shared<std::vector<std::filesystem::path>>();
+  CLI::App& command = *app.add_subcommand("bench-spans", "Print the phases and calls of a bench run as CSV");
+  command.add_option("histories", *files, "History files")->type_name("FILE")->required();
+  command.callback([files] {
+    fmt::print("{}", bench::kSpanHeader);
+    for (const std::filesystem::path& file : *files) fmt::print("{}", bench::format_spans(bench::read_history(file)));
+  });
+}
+
 void add_demo_command(CLI::App& app, const std::shared_ptr<BenchArguments>& arguments) {
   CLI::App& command = *app.add_subcommand("demo", "Train through a server crash on a cluster sized to this machine");
   add_report_option(command, *arguments);
@@ -205,6 +216,7 @@ void add_bench_command(CLI::App& app) {
   add_demo_command(app, arguments);
   add_run_command(app, arguments);
   add_check_command(app, arguments);
+  add_spans_command(app);
   add_worker_command(app);
 }
 

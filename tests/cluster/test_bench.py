@@ -1,5 +1,6 @@
 """The bench's own features: its workload schema, fault injection, shards and clean-up."""
 
+import csv
 import json
 import os
 import signal
@@ -113,6 +114,11 @@ def test_shards_are_merged_and_checked_run_after_run(cluster, tmp_path):
         cluster.run_command("bench-check", histories[1], histories[0], "--shard", "0/2")
         cluster.run_command("bench-check", *histories, "--report", tmp_path / "report.json")
         assert json.loads((tmp_path / "report.json").read_text())["steps_due"] == 5 * 50
+    spans = list(csv.DictReader(run_chainps("bench-spans", *histories).stdout.splitlines()))
+    assert [span["kind"] for span in spans if not span["worker"]] == ["fill", "connect", "load"] * 2
+    push_count = sum(span["kind"] == "push" for span in spans)
+    assert push_count == json.loads((tmp_path / "report.json").read_text())["steps_completed"]
+    assert all(float(span["begin_s"]) <= float(span["end_s"]) for span in spans)
     assert "each shard exactly once" in get_error("bench-check", histories[0], "--cluster", cluster.file)
     histories[1].write_bytes(histories[1].read_bytes()[:-1])
     assert f"{histories[1]} is damaged" in get_error("bench-check", *histories, "--cluster", cluster.file)
