@@ -1,7 +1,7 @@
 # Lookups on a GPU, and TorchRec
 
-**Nothing here has run on a GPU.** Every request for one failed, so the target of three times the samples per second is unmeasured, and the
-CUDA branches are untested. `tests/python/test_torch_cuda.py` runs the same code with CPU tensors, and skips the rest.
+**On an H200 a DLRM trains 2.6 times the samples per second of 0.3.0, in a single run, so the target of three times is missed.** The design was written
+without a GPU. `tests/python/test_torch_cuda.py` also runs its code with CPU tensors.
 
 ## The problem
 
@@ -25,9 +25,6 @@ study also listed suspected wrong values.
 - The copies block. 45 MB take about 1 ms at PCIe 5 rates (computed), and any stream may then read the result. `record_stream` covers a prefetch on another stream.
 - No thread of its own overlaps pushes: [`max_pending_steps`](pending-steps.md) does.
 
-Not built: one pooling call for all tables. In `EmbeddingCollection` it changes results, because an unused output would get rows of zeros, which
-Adam steps. In `EmbeddingBagCollection` it is safe, and I guess that it saves 9 ms of launches per step, but on CPUs the study found it slower, and I could not measure it.
-
 ## What ran, on CPUs
 
 - The study's 70 idioms, with the device path forced: the same 68 pass as with 0.3.0. In the other two, CPU `torch.nn` is the inexact one.
@@ -38,4 +35,44 @@ Adam steps. In `EmbeddingBagCollection` it is safe, and I guess that it saves 9 
 - Steps on CPUs: the trainer thread's median CPU time in `benchmarks/torch_step.py` (batch 512, three alternating runs on an overloaded machine) is 9.95, 9.46, 9.70 ms
   for 0.3.0 and 9.50, 9.77, 10.21 now with a collection; 10.07, 9.41, 9.48 and 10.05, 11.30, 10.46 with columns, which may be a slowdown. Wall times varied twofold between equal runs.
 
-On a GPU, run `tests/python/test_torch_cuda.py` and `test_torch_bag_collection.py` first. Then alternate `benchmarks/dlrm_step.py local plain prefetch` of 0.3.0 with its default variants.
+## What ran, on a GPU
+
+71c44c4 with PyTorch 2.11, on one H200 and 16 Xeon cores, which also ran three servers of four threads with TLS. I obtained the machine once, so nothing was repeated.
+
+- All 78 of the study's checks pass, with NCCL, streams, autocast and `torch.compile`. No value was wrong.
+- 40 of the project's 41 tests passed. The other expected the float32 gradient of a frequent id to be bitwise repeatable. PyTorch's kernel uses atomic additions
+  for few distinct ids unless deterministic algorithms are on (its pull requests 172454 and 187682), and `torch.nn.Embedding` has that kernel too. The test now turns
+  them on, and has not run again since.
+
+| `benchmarks/dlrm_step.py` | Samples/s | Step, ms | Kernels, ms | GPU idle |
+|---|---|---|---|---|
+| Local tables | 2,462,000 | 6.7 | 2.7 | 59% |
+| 0.3.0, `plain` | 125,000 | 131.0 | 4.8 | 96% |
+| 0.3.0, `prefetch` | 156,000 | 105.0 | 4.8 | 95% |
+| `plain` | 300,000 | 54.5 | 5.3 | 90% |
+| `prefetch` | 383,000 | 42.8 | 5.4 | 87% |
+| `window2` | 408,000 | 40.2 | 5.4 | 86% |
+| `window2+bfloat16` | 434,000 | 37.7 | 5.5 | 85% |
+
+A second, instrumented run of `window2` took 31.3 ms per step, so runs differ by more than the distance to the target. The trainer's thread never waited for a pull:
+
+| Part of its step | ms |
+|---|---|
+| The backward pass | 10.0 |
+| The tables' forward pass, with 2.2 ms for 52 calls of `torch.equal` | 7.8 |
+| The prefetch: deduplication 1.3, `pull_async` 3.1 | 5.4 |
+| The optimizer: the copy to the host 1.4, `push` 3.4 | 5.2 |
+| The tower's forward pass | 1.4 |
+
+**The host's calls per table are the limit**, not the servers. The whole machine used 295 ms of CPU time per step, which would allow 18 ms.
+
+## Built, but not merged: one pooling call
+
+[`patches/fused-bags.patch`](patches/fused-bags.patch) pools all `EmbeddingBag` modules of a collection that have equal settings in one autograd function, and compares a
+prefetch's ids in one call. I guess that it saves 10 ms of the 31. It has never run on a GPU, and would replace code that has, so it stays out. With the device path forced
+on CPUs, it passes `test_torch_cuda.py`, and two DDP ranks with unused outputs match `torch.nn`.
+
+- An unused output must give its table no gradient, because Adam would step rows of zeros. PyTorch still calls that weight's post-accumulate hook, which must ignore it.
+- Invalid offsets would read another table's ids, so they are checked first.
+
+To finish, apply it, and run `test_torch_cuda.py` and `test_torch_bag_collection.py` on a GPU. Then alternate `benchmarks/dlrm_step.py plain prefetch` of 0.3.0 with its default variants.

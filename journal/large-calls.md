@@ -66,3 +66,44 @@ The later commit also has a new row store and other changes to the servers.
 - **The single pass gained less than I guessed** for uniform ids: the build takes 31 to 34 ms on one thread, and took 30 to 39 ms.
 - `BurstArena` alone, with a million rows per step on six cores of a busy machine: servers took 1,313, 1,320, 1,427 ns per row without it and 1,157, 1,098, 1,363
   with it, and the client 476, 479, 497 against 462, 384, 461. That machine's noise is as large, so this is only an indication.
+
+## Second attempt: still 3.1 times
+
+3d58bc7 and 71c44c4 alternately, with the same command, on an idle machine with 32 Zen 3 virtual cores. Its host withheld CPU time in the second run of 71c44c4.
+
+| Million rows per second | 3d58bc7 | 71c44c4 | Ratio of medians |
+|---|---|---|---|
+| Uniform, C++ | 1.43, 1.54, 1.29 | 4.47, 3.81, 4.50 | 3.1 |
+| Uniform, Python | 1.35, 1.19, 1.50 | 4.25, 3.29, 4.53 | 3.1 |
+| Zipf, C++ | 0.82, 0.92, 0.85 | 3.15, 2.01, 3.33 | 3.7 |
+| Zipf, Python | 0.60, 0.54, 0.59 | 3.23, 3.00, 3.20 | 5.4 |
+
+**What stands in the way.** Four times needs a step of 45 ms, and it takes 58: the pull 30, which includes applying the previous push, the build 7.5, and staging 21.
+The busiest of the 16 server threads computes for 35 ms of those, and nothing can overlap with the build. So the limit is 42 ms with these servers, if they never
+wait otherwise. The servers' 2,100 ns per row must fall first.
+
+| Option | Result |
+|---|---|
+| Sort ids in runs of one table, and prefetch the 64 output sequences | Kept. Planning 260,000 ids on one thread takes 2.3, 2.4, 2.6 ms instead of 4.1, 3.7, 4.0. |
+| A pull window of 64 MiB instead of 16 | 4.66, 4.67, 4.67 million rows/s, so 4% more. Not kept: it exceeds the 32 MiB beyond which a server refuses the pulls of one connection. A window per server would be safe. |
+| The same with 16 client threads | 4.82, 4.67, 4.78 |
+| A window of 4 MiB, so that replies stay in the cache | 3.83, 3.88, 3.70, and no less CPU time. My guess was wrong. |
+| The same with requests of 64 KiB | 3.10, 2.99, 1.79 |
+| Seven threads per server | 5.36, 4.91, 4.72 |
+| Build each fragment in a cached buffer, and copy it with non-temporal stores | On six Zen 5 cores the build takes 4.8 to 5.0 ms instead of 5.5 to 5.8. That is 1% of a step for x86 intrinsics, so not kept. |
+| The caller's arrays on huge pages | 8% less client CPU time. The caller decides that. |
+
+## Small steps
+
+One trainer with 512 ids in two tables, on four servers of one thread. On the idle machine, the median step time of three runs was 0.95 to 1.09 times that of 3d58bc7
+for widths 1, 8, 256 and 1,024, uniform and Zipf, and 1.25 to 1.27 times for width 64, whose runs (1.47, 1.81, 1.85 ms against 1.65, 1.37, 1.45) overlap. To remove the
+drift I kept both clusters running on six cores, and alternated 15 runs of 0.2 s. Medians of the paired ratios, uniform and Zipf:
+
+| Width | Step time | Client CPU | Server CPU |
+|---|---|---|---|
+| 8 | 1.13, 1.07 | 1.13, 1.12 | 1.09, 1.07 |
+| 64 | 1.03, 0.98 | 1.07, 1.10 | 1.02, 1.03 |
+| 1,024 | 1.08, 1.05 | 1.10, 1.06 | 1.05, 1.05 |
+
+**So small steps are up to 13% slower**, and I have not found why: planning and building are 22 us of the client's 500. The worst case was width 1,024, with 1.62 times
+the client CPU. Its push of 2.1 MB moved the connections to helper threads, because pushes had their own threshold of 2 MiB. Both now use `kMinLargeCallBytes`.

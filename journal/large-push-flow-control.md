@@ -55,4 +55,13 @@ a busy machine. With at most 8 fragments per range it takes 7 to 8 s on the busy
 
 On cac55ef, with four servers and a spare on 32 cores, both of two runs completed, and the replicas were identical afterwards. A step took 4.8 and 4.1 s on average,
 and at most 7.8 s. The fullest server peaked at 4.9 and 5.1 GB. Its rows, the budget, one push and the queue explain about 2.6 GB. I attribute the rest to the
-logs of the repair, which may take 2 GiB per thread, but did not measure that. No push of a full 2 GiB has been run.
+logs of the repair, which may take 2 GiB per thread, but did not measure that.
+
+A third run (e67c451, 24 s on an overloaded machine) sampled each server. With 0.83 GB of rows, the members took 1.06 GB when idle, 2.2 GB under load and 2.5 GB after the
+crash. Only the spare, which is the joiner, grew further, to 4.4 GB, within 3 s of the crash. That fits the joiner logs, whose documented bound is 8 GiB for four threads.
+Each trainer took 1.7 GB, of which 1.0 GB are its own arrays. The replicas were identical afterwards.
+
+## A push of 2 GiB
+
+`LargeCallTest.DISABLED_TheLargestPushEvictsNobody`, which checks every value, passes in 22 s on a busy machine. On four servers, a step with 4.13 million rows of 128 floats
+took 1.9 s, and the fullest server peaked at 3.75 GB, with 1.8 GB of rows and a share of 1.6 GB of the push.

@@ -17,6 +17,7 @@ predicted a third of that on 256 ranges if eight ranks sent one request.
 | Pulls | They wait up to 20 ms for ranks that have not made the same pull. A rank that misses one is not awaited until its next push. The 20 ms is a guess. | Collective pulls would hang an evaluation on one rank. |
 | A rank that closes | Later steps fail. | Counting it as empty would advance `last_step` past batches that it has not pushed: a close also follows an exception. |
 | A push that a job skips | The rank sends an empty part, because after a restart with other ranks only some of them skip. | |
+| A NaN on one rank | Only the host checks values, so the step fails on all ranks. It uses up its step number and no job step, or ranks that repeat their gradient would count differently from the one that cannot. | The rank refused it at first. Its next batch then joined the others' previous one. |
 | A job's writes | No step. Rank 0 writes for all ranks, so a step would never be complete. | |
 
 The ranks of a session have one worker hash, which the claims of initial values took for the identity of a rank. They now include `local_rank`.
@@ -37,3 +38,5 @@ Three alternating runs on a quiet 32-core AMD EPYC machine.
 The aim of a third was missed at this equal load: it is 0.54. The probe had no rows to look up, and assumed busy servers. After sharing, the servers' profile is flat:
 system calls 38%, of which sends 20% and sleeps 9%; row lookups 13%; the cipher 9%. The same load leaves them mostly idle, so their batches are small.
 The two commits also differ in their row store.
+
+On 71c44c4 it is 5.8, 6.0, 6.2 ms against 11.4, 11.9, 11.4, so 0.53. Nothing was changed for it.

@@ -174,7 +174,11 @@ def test_invalid_ids_raise_and_leave_the_device_usable(client, name, device):
 def test_gradient_of_a_frequent_id_is_exact_and_repeatable(client, name, dtype):
     module = server.Embedding(4, 16, client=client, name=name).to("cuda", dtype)
     ids, gradient = torch.zeros(8192, dtype=torch.int64, device="cuda"), torch.rand(8192, 16, device="cuda").to(dtype)
-    sums = [torch.autograd.grad(module(ids), module.weight, gradient)[0].rows.values for _ in range(5)]
+    torch.use_deterministic_algorithms(True)  # Otherwise the kernel of torch.nn.Embedding may use atomic additions.
+    try:
+        sums = [torch.autograd.grad(module(ids), module.weight, gradient)[0].rows.values for _ in range(5)]
+    finally:
+        torch.use_deterministic_algorithms(False)
     torch.testing.assert_close(sums[0][0], gradient.double().sum(0).to(dtype))
     assert all(torch.equal(other_sum, sums[0]) for other_sum in sums)
 
