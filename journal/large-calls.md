@@ -95,7 +95,7 @@ wait otherwise. The servers' 2,100 ns per row must fall first.
 
 ## Small steps
 
-One trainer with 512 ids in two tables, on four servers of one thread. On the idle machine, the median step time of three runs was 0.95 to 1.09 times that of 3d58bc7
+One trainer with 512 ids in two tables, on four servers of one thread. On the idle machine, the median step time of three runs was 0.95 to 1.10 times that of 3d58bc7
 for widths 1, 8, 256 and 1,024, uniform and Zipf, and 1.25 to 1.27 times for width 64, whose runs (1.47, 1.81, 1.85 ms against 1.65, 1.37, 1.45) overlap. To remove the
 drift I kept both clusters running on six cores, and alternated 15 runs of 0.2 s. Medians of the paired ratios, uniform and Zipf:
 
@@ -104,6 +104,8 @@ drift I kept both clusters running on six cores, and alternated 15 runs of 0.2 s
 | 8 | 1.13, 1.07 | 1.13, 1.12 | 1.09, 1.07 |
 | 64 | 1.03, 0.98 | 1.07, 1.10 | 1.02, 1.03 |
 | 1,024 | 1.08, 1.05 | 1.10, 1.06 | 1.05, 1.05 |
+
+An earlier series of 9 pairs, before both changes and on a busier machine, ranged from 0.96 to 1.26 over all five widths.
 
 **So small steps are up to 13% slower**, and I have not found why: planning and building are 22 us of the client's 500. The worst case was width 1,024, with 1.62 times
 the client CPU. Its push of 2.1 MB moved the connections to helper threads, because pushes had their own threshold of 2 MiB. Both now use `kMinLargeCallBytes`.
