@@ -26,6 +26,7 @@ CatalogEntry make_saved_entry(const std::string& directory, CheckpointOrigin ori
           .state = kSaved,
           .origin = origin,
           .id = manifest.id,
+          .parent = manifest.parent ? manifest.parent->id : CheckpointId{},
           .unix_time_s = manifest.unix_time_s,
           .byte_count = manifest.count_bytes(),
           .range_count = static_cast<uint32_t>(manifest.ranges.size()),
@@ -44,20 +45,43 @@ void replace_entry(CheckpointCatalog& catalog, CatalogEntry entry) {
   catalog.checkpoints.push_back(std::move(entry));
 }
 
-/// The last of `entries` has just been saved.
-void expire_predecessors(std::span<CatalogEntry> entries, std::span<const RetentionRule> retention) {
+/// Returns the checkpoints for which `is_needed` holds, and their ancestors.
+template <class Predicate>
+std::set<const CatalogEntry*> list_needed_entries(const CheckpointCatalog& catalog, const Predicate& is_needed) {
+  std::set<const CatalogEntry*> entries;
+  for (const CatalogEntry& entry : catalog.checkpoints | std::views::reverse) {
+    if (!is_needed(entry) || entries.contains(&entry)) continue;
+    for (const CatalogEntry* member : catalog.list_chain(entry)) entries.insert(member);
+  }
+  return entries;
+}
+
+/// The last of `entries` has just been saved. Invariant: no checkpoint expires before its increments.
+void expire_predecessors(const CheckpointCatalog& catalog, std::span<CatalogEntry> entries,
+                         std::span<const RetentionRule> retention) {
   std::vector<int64_t> unix_times_s;
   for (const CatalogEntry& entry : entries) {
     if (is_periodic(entry) && entry.is_saved()) unix_times_s.push_back(entry.unix_time_s);
   }
   const std::vector<bool> is_retained = select_retained_checkpoints(unix_times_s, retention);
   size_t saved_index = 0;
-  for (CatalogEntry& entry : entries | std::views::filter(is_periodic)) {
-    if (!entry.is_saved() || (!is_retained[saved_index++] && !entry.is_pinned)) entry = {entry.directory, kExpired};
+  std::set<const CatalogEntry*> candidates;
+  for (const CatalogEntry& entry : entries | std::views::filter(is_periodic)) {
+    if (!entry.is_saved() || (!is_retained[saved_index++] && !entry.is_pinned)) candidates.insert(&entry);
+  }
+  const auto needed_entries = list_needed_entries(
+      catalog, [&](const CatalogEntry& entry) { return entry.is_saved() && !candidates.contains(&entry); });
+  for (CatalogEntry& entry : entries) {
+    if (candidates.contains(&entry) && !needed_entries.contains(&entry))
+      entry = {.directory = entry.directory, .state = kExpired, .id = entry.id, .parent = entry.parent};
   }
 }
 
 }  // namespace
+
+bool CatalogEntry::is_complete(const std::vector<std::string>& names) const {
+  return contains_value(names, kManifestName) && count_ranges_with_file(id, names) >= range_count;
+}
 
 bool CheckpointCatalog::is_released(ServerId server) const {
   return find_element(released_servers, server, &ServerRelease::server) != nullptr;
@@ -85,13 +109,35 @@ std::vector<CatalogEntry> CheckpointCatalog::list_saved() const {
   return entries;
 }
 
-std::vector<std::string> CheckpointCatalog::list_obsolete_directories() const {
-  std::vector<std::string> directories;
-  for (const CatalogEntry& entry : checkpoints) {
+std::vector<const CatalogEntry*> CheckpointCatalog::list_chain(const CatalogEntry& entry) const {
+  std::vector chain{&entry};
+  while (chain.back()->parent != CheckpointId{} && chain.size() <= checkpoints.size()) {
+    // The original precedes a copy that was restored.
+    const CatalogEntry* parent = find_element(checkpoints, chain.back()->parent, &CatalogEntry::id);
+    if (parent == nullptr) break;
+    chain.push_back(parent);
+  }
+  return chain;
+}
+
+const CatalogEntry* CheckpointCatalog::find_periodic_parent(uint32_t max_increment_count) const {
+  for (const CatalogEntry& entry : checkpoints | std::views::reverse) {
+    if (is_periodic(entry) && entry.is_saved())
+      return list_chain(entry).size() <= max_increment_count ? &entry : nullptr;
+  }
+  return nullptr;
+}
+
+std::vector<std::string> CheckpointCatalog::list_obsolete_directories(const std::string& restore_location) const {
+  const auto needed_entries = list_needed_entries(*this, [&](const CatalogEntry& entry) {
     // A restore may use a backup that was copied to an expired directory, under another spelling of its path.
     const bool is_latest =
         contains_value(std::filesystem::path(latest_directory), std::filesystem::path(entry.directory).filename());
-    if ((entry.state == kExpired || entry.state == kFailed) && !is_latest) directories.push_back(entry.directory);
+    return (entry.state != kExpired && entry.state != kFailed) || is_latest || entry.directory == restore_location;
+  });
+  std::vector<std::string> directories;
+  for (const CatalogEntry& entry : checkpoints) {
+    if (!needed_entries.contains(&entry)) directories.push_back(entry.directory);
   }
   return directories;
 }
@@ -105,6 +151,10 @@ void CheckpointCatalog::add_latest_entry() {
 
 void CheckpointCatalog::record_start(const std::string& directory) {
   if (find_element(checkpoints, directory, &CatalogEntry::directory) == nullptr) checkpoints.push_back({directory});
+  // Only here, because the directories of those that a save has expired are removed after it.
+  const auto is_unsaved = std::not_fn(&CatalogEntry::is_saved);
+  while (std::ranges::count_if(checkpoints, is_unsaved) > kMaxUnsavedEntryCount)
+    checkpoints.erase(std::ranges::find_if(checkpoints, is_unsaved));
   limit_size();
 }
 
@@ -121,6 +171,10 @@ Status CheckpointCatalog::record_saved(const std::string& directory, CheckpointO
   if (old_entry != nullptr && old_entry->id == manifest.id) return {};
   // A periodic checkpoint that began later has been saved, and may have removed the files.
   if (origin == CheckpointOrigin::kPeriodic && (old_entry == nullptr || old_entry->state != kStarted)) return {};
+  const auto is_parent = [&](const CatalogEntry& entry) { return entry.is_saved() && entry.id == manifest.parent->id; };
+  if (manifest.parent && std::ranges::none_of(checkpoints, is_parent)) {
+    return make_status(StatusCode::kConflict, "the parent of {:?} has expired; save another checkpoint", directory);
+  }
   const auto may_have_left = [&](const RangeFile& file) {
     const ServerRelease* release = find_element(released_servers, file.server, &ServerRelease::server);
     return release != nullptr && release->map_version > manifest.source.map_version;
@@ -139,7 +193,7 @@ Status CheckpointCatalog::record_saved(const std::string& directory, CheckpointO
   if (!is_shared) entry.holders = list_writers(manifest);
   if (origin == CheckpointOrigin::kPeriodic) {
     *old_entry = std::move(entry);
-    expire_predecessors({checkpoints.data(), old_entry + 1}, retention);
+    expire_predecessors(*this, {checkpoints.data(), old_entry + 1}, retention);
   } else {
     replace_entry(*this, std::move(entry));
   }
@@ -172,19 +226,18 @@ void CheckpointCatalog::record_restored(const std::string& directory, Checkpoint
     other.is_undone = !is_ancestor && !(is_listed && &other == entry);
   }
   if (directory.empty() || is_listed) return;
+  const CheckpointId parent = entry != nullptr && entry->id == id ? entry->parent : CheckpointId{};
   replace_entry(*this, {.directory = directory,
                         .state = kSaved,
                         .origin = CheckpointOrigin::kRestored,
                         .id = id,
+                        .parent = parent,
                         .unix_time_s = unix_time_s});
   limit_size();
 }
 
 // An entry that is dropped loses its protection in drains, so the oldest lose their lists of holders first.
 void CheckpointCatalog::limit_size() {
-  const auto is_unsaved = std::not_fn(&CatalogEntry::is_saved);
-  if (std::ranges::count_if(checkpoints, is_unsaved) > kMaxUnsavedEntryCount)
-    checkpoints.erase(std::ranges::find_if(checkpoints, is_unsaved));
   const auto has_holders = [](const CatalogEntry& entry) { return !entry.holders.empty(); };
   const auto may_drop = [&](const CatalogEntry& entry) {
     return !is_periodic(entry) && !entry.is_pinned && entry.directory != latest_directory;
@@ -193,6 +246,9 @@ void CheckpointCatalog::limit_size() {
     if (const auto entry = std::ranges::find_if(checkpoints, has_holders); entry != checkpoints.end()) {
       entry->holders.clear();
     } else if (const auto oldest = std::ranges::find_if(checkpoints, may_drop); oldest != checkpoints.end()) {
+      // Nothing tells any more whether the forgotten checkpoint still needs a periodic parent.
+      CatalogEntry* parent = find_element(checkpoints, oldest->parent, &CatalogEntry::id);
+      if (oldest->parent != CheckpointId{} && parent != nullptr && is_periodic(*parent)) parent->is_pinned = true;
       checkpoints.erase(oldest);
     } else {
       return;

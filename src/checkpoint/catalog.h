@@ -29,7 +29,7 @@ struct CatalogEntry {
   std::string error;  // With kFailed. Empty if the attempt was cancelled.
   // From the manifest. All are 0 until it is saved, and if 0.3.0 or an earlier release saved it.
   CheckpointId id{};
-  CheckpointId parent{};  // The checkpoint whose rows it builds on, or 0 if it holds all rows itself, as all do now.
+  CheckpointId parent{};  // The checkpoint whose rows it builds on, or 0 if it holds all rows itself.
   int64_t unix_time_s = 0;
   uint64_t byte_count = 0;
   uint32_t range_count = 0;
@@ -43,6 +43,9 @@ struct CatalogEntry {
   static constexpr std::array kEarlierFieldCounts = {2, 2, 2};
 
   [[nodiscard]] bool is_saved() const { return state == State::kSaved; }
+
+  /// Whether `names` include its manifest, and a file of each range.
+  [[nodiscard]] bool is_complete(const std::vector<std::string>& names) const;
 
   bool operator==(const CatalogEntry&) const = default;
 };
@@ -72,8 +75,12 @@ struct CheckpointCatalog {
   /// Returns the error of the last periodic checkpoint that has ended, if that has failed.
   [[nodiscard]] std::string get_periodic_error() const;
   [[nodiscard]] std::vector<CatalogEntry> list_saved() const;
-  /// Returns the directories of the periodic checkpoints that have failed or expired.
-  [[nodiscard]] std::vector<std::string> list_obsolete_directories() const;
+  /// Returns `entry`, and then those of its ancestors that the catalog lists.
+  [[nodiscard]] std::vector<const CatalogEntry*> list_chain(const CatalogEntry& entry) const;
+  /// Returns the last periodic checkpoint, if the next is to be an increment on it.
+  [[nodiscard]] const CatalogEntry* find_periodic_parent(uint32_t max_increment_count) const;
+  /// Returns the directories of the periodic checkpoints that have failed or expired, except what a restore needs.
+  [[nodiscard]] std::vector<std::string> list_obsolete_directories(const std::string& restore_location = {}) const;
 
   /// Call it after decoding. Earlier releases kept a restored checkpoint only in `latest_directory`.
   void add_latest_entry();
@@ -81,7 +88,8 @@ struct CheckpointCatalog {
   void record_start(const std::string& directory);
   void record_failure(const std::string& directory, const std::string& error);
   /// Adds a manual checkpoint, or ends a periodic one, which expires all earlier periodic ones but the retained.
-  /// Returns kConflict, and changes nothing, if some range is only on servers that were released since it began.
+  /// Returns kConflict, and changes nothing, if some range is only on servers that were released since it began, or
+  /// if the parent has expired.
   [[nodiscard]] Status record_saved(const std::string& directory, CheckpointOrigin origin, const Manifest& manifest,
                                     bool is_shared, std::span<const RetentionRule> retention = {});
   /// Returns kNotFound unless a saved checkpoint has `directory`.

@@ -53,6 +53,7 @@ std::vector<Peer> plan_tasks(const ClusterMap& map, CheckpointId id, const Check
     const size_t first_index = peers.size();
     for (uint32_t thread_index = 0; thread_index < info.thread_count; ++thread_index) {
       peers.push_back({info, thread_index, {id, info.id, CheckpointPhase::kScan, options.directory}});
+      if (options.parent) peers.back().request.parent = options.parent->id;
     }
     for (const RangeConfig* range : ranges_by_writer[info.id]) {
       peers[first_index + range->get_thread_index(info)].request.ranges.push_back({range->id, range->arc});
@@ -193,7 +194,8 @@ Status CheckpointCoordinator::check_map() {
 void CheckpointCoordinator::finish_phase() {
   if (phase_ == CheckpointPhase::kScan) {
     dropped_before_cut_ = list_dropped_tables(tasks_->get_peers());
-    barrier_ = std::make_unique<BarrierCall>(*router_, continue_with_phase(CheckpointPhase::kStop));
+    barrier_ = std::make_unique<BatchCall>(*router_, std::bind_front(&CheckpointCoordinator::start_cut, this),
+                                           std::vector{make_request({.operation = Operation::kAdvanceWriteTime})});
     barrier_->start();
   } else if (phase_ == CheckpointPhase::kStop) {
     Cut cut;
@@ -211,6 +213,12 @@ void CheckpointCoordinator::finish_phase() {
   } else {
     publish_manifest();
   }
+}
+
+void CheckpointCoordinator::start_cut(const Status& status) {
+  if (!status.is_ok()) return finish_attempt(status);
+  barrier_ = std::make_unique<BarrierCall>(*router_, continue_with_phase(CheckpointPhase::kStop));
+  barrier_->start();
 }
 
 Completion CheckpointCoordinator::continue_with_phase(CheckpointPhase phase) {
@@ -238,7 +246,8 @@ void CheckpointCoordinator::build_manifest(const TableResponse& catalog) {
     active_workers.insert(peer.response.active_workers.begin(), peer.response.active_workers.end());
     for (size_t index = 0; index < peer.request.ranges.size(); ++index) {
       const size_t range_index = scan_map_.find_range_index(peer.request.ranges[index].arc.first);
-      manifest_.ranges[range_index].push_back(peer.response.files.at(index));
+      const RangeFile& file = manifest_.ranges[range_index].emplace_back(peer.response.files.at(index));
+      if (file.is_increment) manifest_.parent = options_.parent.value().make_relative(options_.directory);
     }
   }
   manifest_.active_workers.assign(active_workers.begin(), active_workers.end());

@@ -19,6 +19,7 @@ struct CheckpointOptions {
   /// Runs, if set, once the range files are synced. An error aborts the attempt.
   std::function<Status(const ClusterMap&, const Manifest&)> check_files;
   std::function<void()> before_publication;  // Runs, if set, once only the manifest remains to be written.
+  std::optional<CheckpointParent> parent;    // Each replica that knows its changes since then writes only those.
 };
 
 /// One attempt to write a checkpoint that holds whole pushes, while training continues:
@@ -55,6 +56,7 @@ class CheckpointCoordinator {
   void suspend_merging();
   [[nodiscard]] Status check_map();
   void finish_phase();
+  void start_cut(const Status& status);
   /// Returns the completion of a barrier, which starts `phase` at the barrier's indexes.
   Completion continue_with_phase(CheckpointPhase phase);
   void build_manifest(const TableResponse& catalog);

@@ -14,7 +14,19 @@ namespace {
 constexpr std::string_view kRangeFilePrefix = "range-";
 constexpr std::string_view kRangeFileSuffix = ".chainps";
 
+/// Returns `location` up to and including its last slash.
+std::string get_parent_prefix(const std::string& location) { return location.substr(0, location.rfind('/') + 1); }
+
 }  // namespace
+
+CheckpointParent CheckpointParent::make_relative(const std::string& child_location) const {
+  const std::string prefix = get_parent_prefix(location);
+  return {id, prefix == get_parent_prefix(child_location) ? location.substr(prefix.size()) : location};
+}
+
+std::string CheckpointParent::resolve_location(const std::string& child_location) const {
+  return location.find('/') == std::string::npos ? get_parent_prefix(child_location) + location : location;
+}
 
 Status validate_manifest(const Manifest& manifest) {
   if (manifest.ranges.empty() || std::ranges::any_of(manifest.ranges, std::ranges::empty)) {

@@ -38,6 +38,10 @@ struct RangeFile {
   std::string server_name;
   uint64_t byte_count = 0;
   uint64_t checksum = 0;  // Of the last record, which covers all others.
+  Arc arc;
+  bool is_increment = false;  // It has only the changes since the manifest's parent.
+
+  static constexpr std::array kEarlierFieldCounts = {5, 5, 5};
 };
 
 struct CheckpointServer {
@@ -54,6 +58,15 @@ struct CheckpointSource {
   std::vector<CheckpointServer> servers;  // Including the spares and the evicted servers, which may become members.
 };
 
+struct CheckpointParent {
+  CheckpointId id{};
+  /// In a manifest, a directory beside the child's has only its name, so that both can be moved or copied together.
+  std::string location;
+
+  [[nodiscard]] CheckpointParent make_relative(const std::string& child_location) const;
+  [[nodiscard]] std::string resolve_location(const std::string& child_location) const;
+};
+
 /// Written last, so a directory without it holds no checkpoint.
 struct Manifest {
   static constexpr FrameType kType = FrameType::kCheckpointManifest;
@@ -64,8 +77,9 @@ struct Manifest {
   std::vector<std::vector<RangeFile>> ranges;  // The copies of each range, in ring order.
   std::vector<WorkerId> active_workers;        // The named workers that had neither closed nor expired. Sorted.
   CheckpointSource source;
+  std::optional<CheckpointParent> parent;  // Set if any file is an increment.
 
-  static constexpr std::array kEarlierFieldCounts = {5, 5};
+  static constexpr std::array kEarlierFieldCounts = {5, 5, 7};
 
   /// Counts one copy of each range.
   [[nodiscard]] uint64_t count_bytes() const;

@@ -36,6 +36,7 @@ struct CheckpointRequest {
   CheckpointPhase phase{};
   std::string directory;
   std::vector<RangeAssignment> ranges;  // They change only during kScan.
+  std::optional<CheckpointId> parent;
   // In kPublish requests to a thread that is to write the manifest, which can be larger than a request:
   uint64_t manifest_byte_count = 0;
   std::vector<std::byte> manifest_part;      // The next bytes of the file.

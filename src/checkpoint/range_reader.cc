@@ -34,16 +34,55 @@ std::optional<Buffer> extract_request(const Buffer& frame) {
 
 bool changes_definitions(const Buffer& request) {
   const Operation operation = get_header<RequestHeader>(request).operation;
-  return operation == Operation::kCreateTable || operation == Operation::kAdvanceTime;
+  return operation == Operation::kCreateTable || operation == Operation::kAdvanceTime ||
+         operation == Operation::kAdvanceWriteTime;
+}
+
+/// Invariant: all copies of a range yield the same rows, whenever they scanned them. So the final cutoff decides.
+WriteRank find_cutoff(const RangeTimeState& state, TableId table) {
+  const auto found = std::ranges::lower_bound(state.cutoffs, table, {}, &TableCutoff::table);
+  return found != state.cutoffs.end() && found->table == table ? found->cutoff : 0;
+}
+
+/// Passes the rows among `records` to `sink`, and their ages or write times separately.
+void split_records(const TableRecord& table, ImportLayout layout, std::span<const std::byte> records,
+                   const ChangeSink& sink) {
+  if (layout == ImportLayout::kPlainRows) return sink(table, records, {});
+  if (layout == ImportLayout::kPushCounters) return;
+  std::vector<std::byte> plain_records;
+  plain_records.reserve(records.size());
+  std::vector<RowTime> times;
+  for_each_record(get_record_bytes(table.spec, layout), records, [&](uint64_t id, auto record) {
+    plain_records.insert(plain_records.end(), record.begin(), record.begin() + sizeof(id));
+    plain_records.insert(plain_records.end(), record.begin() + kRecordHeaderBytes, record.end());
+    times.push_back(read_write_time(record.data()));
+  });
+  sink(table, plain_records, times);
+}
+
+/// Moves the records for which `predicate(id, record)` holds to the front, and returns them.
+template <class Predicate>
+std::span<std::byte> keep_records_if(size_t record_bytes, std::span<std::byte> records, const Predicate& predicate) {
+  std::byte* end = records.data();
+  for_each_record(record_bytes, records, [&](uint64_t id, std::span<const std::byte> record) {
+    if (!predicate(id, record.data())) return;
+    if (end != record.data()) std::ranges::copy(record, end);
+    end += record_bytes;
+  });
+  return {records.data(), end};
 }
 
 /// Repeats what the replica did, except that it applies no push beyond the cut.
 class RangeReplay {
  public:
-  /// `final_replay` has the time and the cutoffs at the end of the file. It is needed only if there are rows.
-  RangeReplay(const Manifest& manifest, const RowSet& pushed_rows, const ImportSink& sink,
-              const RangeReplay* final_replay = nullptr)
-      : manifest_(manifest), pushed_rows_(pushed_rows), sink_(sink), final_replay_(final_replay) {}
+  /// Yields the records of `tables`, with their write times.
+  RangeReplay(const Manifest& manifest, const std::vector<TableRecord>& tables, const RowSet& pushed_rows,
+              const ReplaySink& sink)
+      : manifest_(manifest), tables_(tables), pushed_rows_(pushed_rows), sink_(sink) {}
+
+  [[nodiscard]] RangeTimeState get_time_state() const {
+    return state_ ? state_->tables.get_time_state() : RangeTimeState{};
+  }
 
   void replay_frame(const Buffer& frame) {
     require_valid_frame((get_frame_type(frame) == FrameType::kStreamBegin) == !state_, frame);
@@ -59,6 +98,9 @@ class RangeReplay {
         snapshot_.sessions.clear();  // No staged fragment follows an entry.
         state_->apply_entry(frame);
         return;
+      case FrameType::kDeletedRows:
+        return;
+      case FrameType::kIncrementBegin:
       case FrameType::kStreamEnd:
         return state_->tables.set_copy_cursor(std::nullopt);
       case FrameType::kCheckpointStop:
@@ -77,7 +119,7 @@ class RangeReplay {
       if (table == nullptr) continue;
       for (const RecordKind kind : kRecordKinds) {
         for (const std::byte* record : chunk->get_records(kind)) {
-          add_output(table->id, {record, chunk->rows->get_record_bytes(kind)});
+          add_output({record, chunk->rows->get_record_bytes(kind)});
         }
         flush_output(*table, get_layout(kind));
       }
@@ -121,14 +163,14 @@ class RangeReplay {
     if (!chunk->next) {
       for_each_record(get_record_bytes(table->spec), chunk->records.front(), [&](uint64_t row_id, auto record) {
         if (is_pushed(row_id)) return tables.import_plain_records(id, record);
-        output_.insert(output_.end(), record.begin(), record.end());
+        add_output(record);
       });
       return flush_output(*table, ImportLayout::kPlainRows);
     }
     for (const RecordKind kind : kRecordKinds) {
       for_each_record(tables.find_table(id)->get_record_bytes(kind), chunk->records[to_underlying(kind)],
                       [&](uint64_t row_id, std::span<const std::byte> record) {
-                        is_pushed(row_id) ? tables.import_records(id, kind, record) : add_output(id, record);
+                        is_pushed(row_id) ? tables.import_records(id, kind, record) : add_output(record);
                       });
       flush_output(*table, get_layout(kind));
     }
@@ -138,16 +180,7 @@ class RangeReplay {
     return kind == RecordKind::kRow ? ImportLayout::kRowsWithAges : ImportLayout::kPushCounters;
   }
 
-  /// Invariant: all copies of a range yield the same rows, whenever they scanned them. So the final cutoff decides.
-  void add_output(TableId table, std::span<const std::byte> record) {
-    const TableSet& final_tables = final_replay_->state_->tables;
-    const RowTable* rows = final_tables.find_table(table);
-    if (rows != nullptr && rows->has_expired(record.data(), get_ring_position(table, read_record_id(record.data())))) {
-      return;
-    }
-    std::byte* copy = &*output_.insert(output_.end(), record.begin(), record.end());
-    set_write_time(copy, final_tables.get_time() - read_write_time(copy));
-  }
+  void add_output(std::span<const std::byte> record) { output_.insert(output_.end(), record.begin(), record.end()); }
 
   void flush_output(const TableRecord& table, ImportLayout layout) {
     if (!output_.empty()) sink_(table, layout, output_);
@@ -156,7 +189,7 @@ class RangeReplay {
 
   /// `id` is a table of the range. Returns null if it was dropped before the checkpoint ended.
   [[nodiscard]] const TableRecord* find_table(TableId id) const {
-    const TableRecord* table = find_element(manifest_.tables, id, &TableRecord::id);
+    const TableRecord* table = find_element(tables_, id, &TableRecord::id);
     if (table != nullptr && table->get_spec(0) != state_->tables.get_record(id).get_spec(0)) {
       throw_error(StatusCode::kDataLoss, "table {:?} has another definition in the manifest", table->spec.name);
     }
@@ -172,9 +205,9 @@ class RangeReplay {
   }
 
   const Manifest& manifest_;
+  const std::vector<TableRecord>& tables_;
   const RowSet& pushed_rows_;
-  const ImportSink& sink_;
-  const RangeReplay* final_replay_;
+  const ReplaySink& sink_;
   std::vector<std::byte> output_;
   HeapMemory memory_;
   RangeSnapshot snapshot_;
@@ -183,47 +216,133 @@ class RangeReplay {
 
 }  // namespace
 
+Buffer read_all_bytes(const ByteSource& source) {
+  std::vector<std::byte> content;
+  for (Buffer bytes; !(bytes = source(content.size())).empty();)
+    content.insert(content.end(), bytes.data(), bytes.data() + bytes.size());
+  return Buffer::copy_from(content);
+}
+
 RangeReader::RangeReader(const Manifest& manifest, const RangeFile& file, ByteSource source)
     : manifest_(manifest), file_(file), source_(std::move(source)) {
   bool is_stopped = false;
+  std::vector<Buffer> definition_frames;  // Those that determine the tables and their cutoffs.
   for_each_frame([&](const Buffer& frame) {
     const std::optional<Buffer> request = extract_request(frame);
     if (get_frame_type(frame) == FrameType::kCheckpointStop && std::exchange(is_stopped, true)) {
       last_index_ = get_header<ChainHeader>(frame).index;
     }
     if (get_frame_type(frame) == FrameType::kStreamBegin || (request && changes_definitions(*request))) {
-      definition_frames_.push_back(frame.compact());
+      definition_frames.push_back(frame.compact());
     }
-    if (!request || get_header<RequestHeader>(*request).operation != Operation::kStage) return;
-    for_each_section(*request, [this](const Section& section) {
-      for (const uint64_t id : section.ids) pushed_rows_.insert(get_ring_position(section.header.table, id));
-    });
+    index_frame(request.value_or(frame));
   });
+  // The writer may have omitted the record of such an id, because it had expired after the end.
+  erase_if(named_rows_, [this](const auto& entry) { return entry.second > last_index_; });
+  const ReplaySink no_sink;
+  RangeReplay replay(manifest_, manifest_.tables, pushed_rows_, no_sink);
+  for (const Buffer& frame : definition_frames) {
+    if (!is_beyond_end(frame)) replay.replay_frame(frame);
+  }
+  final_time_state_ = replay.get_time_state();
 }
+
+void RangeReader::index_frame(const Buffer& frame) {
+  const FrameType type = get_frame_type(frame);
+  // After a split, both parts keep the staged fragments of the whole.
+  const auto add_named_row = [this](TableId table, uint64_t id, LogIndex index) {
+    if (is_increment_ && file_.arc.contains(get_ring_position(table, id))) {
+      LogIndex& first_index = named_rows_.try_emplace({table, id}, index).first->second;
+      first_index = std::min(first_index, index);
+    }
+  };
+  if (type == FrameType::kIncrementBegin) {
+    require_valid_frame(!std::exchange(is_increment_, true) && pushed_rows_.empty(), frame);
+  } else if (type == FrameType::kDeletedRows) {
+    const Buffer ids = get_chain_body(frame);
+    require_valid_frame(is_increment_ && ids.size() % sizeof(uint64_t) == 0, frame);
+    for_each_record(sizeof(uint64_t), ids.get_bytes(),
+                    [&](uint64_t id, auto) { add_named_row(get_header<ChainHeader>(frame).table, id, kNoLogIndex); });
+  } else if (type == FrameType::kRequest && get_header<RequestHeader>(frame).operation == Operation::kStage) {
+    for_each_section(frame, [&](const Section& section) {
+      for (const uint64_t id : section.ids) {
+        pushed_rows_.insert(get_ring_position(section.header.table, id));
+        add_named_row(section.header.table, id, get_header<RequestHeader>(frame).index);
+      }
+    });
+  }
+}
+
+WriteRank RangeReader::get_cutoff(TableId table) const { return find_cutoff(final_time_state_, table); }
 
 void RangeReader::read_rows(const RecordSink& sink) const {
-  std::vector<std::byte> plain_records;
   read_records([&](const TableRecord& table, ImportLayout layout, std::span<const std::byte> records) {
-    if (layout == ImportLayout::kPlainRows) return sink(table, records);
-    if (layout == ImportLayout::kPushCounters) return;
-    plain_records.clear();
-    for_each_record(get_record_bytes(table.spec, layout), records, [&](uint64_t id, auto record) {
-      plain_records.insert(plain_records.end(), record.begin(), record.begin() + sizeof(id));
-      plain_records.insert(plain_records.end(), record.begin() + kRecordHeaderBytes, record.end());
-    });
-    sink(table, plain_records);
+    split_records(table, layout, records, [&](const TableRecord&, auto rows, auto /*ages*/) { sink(table, rows); });
   });
 }
 
+// The newest file that has or names an id decides its record. All files of a range have the same clock, because a
+// replica writes an increment only on its own history.
 void RangeReader::read_records(const ImportSink& sink) const {
-  const auto replay_frame = [this](RangeReplay& replay, const Buffer& frame) {
-    const bool is_entry = get_frame_type(frame) == FrameType::kRequest && frame.size() >= sizeof(RequestHeader);
-    if (!is_entry || get_header<RequestHeader>(frame).index <= last_index_) replay.replay_frame(frame);
+  if (needs_ancestor()) throw_error(StatusCode::kDataLoss, "the file is an increment, and its parent is unknown");
+  const RowTime clock_time = final_time_state_.clock_time;
+  boost::unordered_flat_set<RowKey> decided_rows;
+  for (size_t depth = 0; depth <= ancestors_.size(); ++depth) {
+    const RangeReader& reader = depth == 0 ? *this : ancestors_[depth - 1];
+    reader.replay_file(*this, [&](const TableRecord& table, ImportLayout layout, std::span<std::byte> records) {
+      const size_t record_bytes = get_record_bytes(table.spec, layout);
+      const auto is_current = [&](uint64_t id, const std::byte* /*record*/) {
+        if (!file_.arc.contains(get_ring_position(table.id, id))) return false;
+        return reader.is_increment_ ? decided_rows.insert({table.id, id}).second
+                                    : !decided_rows.contains({table.id, id});
+      };
+      if (is_increment_) records = keep_records_if(record_bytes, records, is_current);
+      for (size_t offset = 0; layout != ImportLayout::kPlainRows && offset < records.size(); offset += record_bytes)
+        set_write_time(&records[offset], clock_time - std::min(clock_time, read_write_time(&records[offset])));
+      if (!records.empty()) sink(table, layout, records);
+    });
+    for (const auto& [key, index] : reader.named_rows_) decided_rows.insert(key);
+  }
+}
+
+void RangeReader::read_changes(const ChangeSink& row_sink, const DeletionSink& deletion_sink) const {
+  auto absent_rows = named_rows_;
+  const ChangeSink sink = [&](const TableRecord& table, std::span<const std::byte> records, auto write_times) {
+    for_each_record(get_record_bytes(table.spec), records,
+                    [&](uint64_t id, auto) { absent_rows.erase({table.id, id}); });
+    row_sink(table, records, write_times);
   };
-  RangeReplay final_replay(manifest_, pushed_rows_, sink);
-  for (const Buffer& frame : definition_frames_) replay_frame(final_replay, frame);
-  RangeReplay replay(manifest_, pushed_rows_, sink, &final_replay);
-  for_each_frame([&](const Buffer& frame) { replay_frame(replay, frame); });
+  replay_file(*this, [&](const TableRecord& table, ImportLayout layout, auto records) {
+    split_records(table, layout, records, sink);
+  });
+  std::map<TableId, std::vector<uint64_t>> ids_by_table;
+  for (const auto& [key, index] : absent_rows) ids_by_table[key.table].push_back(key.id);
+  for (auto& [id, ids] : ids_by_table) {
+    std::ranges::sort(ids);
+    if (const TableRecord* table = find_element(manifest_.tables, id, &TableRecord::id)) deletion_sink(*table, ids);
+  }
+}
+
+bool RangeReader::is_beyond_end(const Buffer& frame) const {
+  return get_frame_type(frame) == FrameType::kRequest && frame.size() >= sizeof(RequestHeader) &&
+         get_header<RequestHeader>(frame).index > last_index_;
+}
+
+void RangeReader::replay_file(const RangeReader& newest, const ReplaySink& sink) const {
+  const ReplaySink live_sink = [&](const TableRecord& table, ImportLayout layout, std::span<std::byte> records) {
+    const WriteRank cutoff = newest.get_cutoff(table.id);
+    if (cutoff > 0 && layout != ImportLayout::kPlainRows) {
+      records =
+          keep_records_if(get_record_bytes(table.spec, layout), records, [&](uint64_t id, const std::byte* record) {
+            return get_write_rank(record, get_ring_position(table.id, id)) >= cutoff;
+          });
+    }
+    if (!records.empty()) sink(table, layout, records);
+  };
+  RangeReplay replay(manifest_, newest.manifest_.tables, pushed_rows_, live_sink);
+  for_each_frame([&](const Buffer& frame) {
+    if (!is_beyond_end(frame)) replay.replay_frame(frame);
+  });
   replay.finish_replay();
 }
 

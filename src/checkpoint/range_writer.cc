@@ -2,14 +2,30 @@
 
 namespace chainps {
 
-RangeWriter::RangeWriter(RangeId range, RangeLog& log, std::unique_ptr<OutputFile> file, Cut& cut)
+void add_checkpoint_mark(RangeLog& log, CheckpointId checkpoint) {
+  TableSet& tables = log.get_state().tables;
+  tables.get_changes().add_mark(to_underlying(checkpoint), tables.get_time());
+}
+
+RangeWriter::RangeWriter(RangeId range, RangeLog& log, std::unique_ptr<OutputFile> file, Cut& cut,
+                         std::optional<CheckpointId> parent)
     : messages_{range}, log_(&log), records_(std::move(file)), fragments_(log), cut_(cut) {
   records_.append_frame(build_begin_message(messages_, log));
+  if (parent)
+    changes_ = ChangeScan::try_create(log, *parent, messages_, std::bind_front(&RangeWriter::append_entry, this));
+  if (changes_) {
+    records_.append_frame(messages_.build_message(FrameType::kIncrementBegin));
+    for (const Buffer& fragment : log.get_state().sessions.list_fragments()) changes_->write_records_of(fragment);
+  }
   log.set_follower(this);
 }
 
 void RangeWriter::detach_log() {
   if (log_ != nullptr) std::exchange(log_, nullptr)->set_follower(nullptr);
+}
+
+void RangeWriter::prepare_entry(const Buffer& entry) {
+  if (changes_ && get_header<RequestHeader>(entry).operation == Operation::kStage) changes_->write_records_of(entry);
 }
 
 void RangeWriter::handle_applied_entry(const Buffer& entry) {
@@ -49,16 +65,19 @@ bool RangeWriter::try_scan(size_t chunk_bytes) {
   if (is_scanned_) return true;
   append_backlog(chunk_bytes);
   if (!fragments_.empty() || !waiting_entries_.empty()) return false;
-  const std::optional<RowChunk> chunk = scan_.take_chunk(log_->get_state().tables, chunk_bytes);
+  if (changes_ && !changes_->advance_scan(chunk_bytes)) return false;
+  const std::optional<RowChunk> chunk =
+      changes_ ? std::nullopt : scan_.take_chunk(log_->get_state().tables, chunk_bytes);
   is_scanned_ = !chunk;
   records_.append_frame(chunk ? build_chunk_message(messages_, *chunk)
                               : messages_.build_message(FrameType::kStreamEnd));
   return is_scanned_;
 }
 
-bool RangeWriter::try_stop(LogIndex barrier_index) {
+bool RangeWriter::try_stop(LogIndex barrier_index, CheckpointId checkpoint) {
   if (is_stopped_ || !is_scanned_ || log_->get_applied_index() < barrier_index) return is_stopped_;
   is_stopped_ = true;
+  add_checkpoint_mark(*log_, checkpoint);
   records_.append_frame(messages_.build_message(FrameType::kCheckpointStop, log_->get_applied_index()));
   const SessionTable& sessions = log_->get_state().sessions;
   std::vector<WorkerCommit> commits;

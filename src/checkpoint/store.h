@@ -11,7 +11,7 @@ namespace chainps {
 
 /// One file of one checkpoint.
 struct StoredFile {
-  std::string location;  // Of the checkpoint: an absolute directory.
+  std::string location;  // Of the checkpoint: an absolute directory, or an s3:// URL.
   std::string name;      // Has no slash.
 
   [[nodiscard]] std::string get_path() const { return location + "/" + name; }

@@ -20,6 +20,10 @@ CheckpointTask::CheckpointTask(const CheckpointContext& context, CheckpointStore
       step_timer_(context.transport, [this] { take_step(); }) {}
 
 void CheckpointTask::start() {
+  // A member that writes no file may be the head at the next checkpoint. No stop mark precedes the start of a task.
+  for (const RangeConfig& range : context_.node.get_map().ranges) {
+    if (RangeLog* log = find_log({range.id, range.arc})) add_checkpoint_mark(*log, request_.id);
+  }
   store_.list_files(request_.directory, [weak = weak_from_this()](const Status& status, const auto& names) {
     if (const auto self = weak.lock()) self->check_directory(status, names);
   });
@@ -95,7 +99,7 @@ bool CheckpointTask::advance_range(size_t index) {
     auto file = store_.create_file(locate_file(get_range_file_name(request_.id, describe_file(index))));
     // The servers' logs and etcd may share the disk, and training stops if they cannot write.
     file->leave_free_space();
-    writers_[index] = std::make_unique<RangeWriter>(assignment.range, *log, std::move(file), cut_);
+    writers_[index] = std::make_unique<RangeWriter>(assignment.range, *log, std::move(file), cut_, request_.parent);
   }
   if (!writers_[index] || !writers_[index]->can_continue(log)) {
     status_ = make_status(StatusCode::kUnavailable, "range {} has moved, split, merged pushes or applied restored rows",
@@ -105,7 +109,7 @@ bool CheckpointTask::advance_range(size_t index) {
   RangeWriter& writer = *writers_[index];
   status_ = writer.get_status();
   if (request_.phase == CheckpointPhase::kScan) return writer.try_scan(context_.limits.chunk_bytes);
-  if (request_.phase == CheckpointPhase::kStop) return writer.try_stop(assignment.barrier_index);
+  if (request_.phase == CheckpointPhase::kStop) return writer.try_stop(assignment.barrier_index, request_.id);
   return writer.try_sync(assignment.barrier_index);
 }
 
@@ -157,6 +161,8 @@ void CheckpointTask::add_results(CheckpointResponse& response) const {
     RangeFile& file = response.files.emplace_back(describe_file(response.files.size()));
     file.byte_count = writer->get_records().get_byte_count();
     file.checksum = writer->get_records().get_checksum();
+    file.arc = arc;
+    file.is_increment = writer->is_increment();
     const RangeSnapshot& snapshot = writer->get_final_snapshot();
     for (const TableRecord& table : snapshot.tables) {
       if (table_ids.insert(table.id).second) response.tables.push_back(table);

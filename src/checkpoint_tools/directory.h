@@ -2,29 +2,30 @@
 
 #include <filesystem>
 
-#include "checkpoint/range_reader.h"
+#include "checkpoint/chain.h"
 
 namespace chainps {
 
-/// A checkpoint that this process can read through its CheckpointStore. Methods are thread-safe, and throw an Error
-/// that names the file.
+/// A checkpoint that this process can read, in a directory or an object store. Methods are thread-safe, and throw an
+/// Error that names the file.
 class CheckpointDirectory {
  public:
-  explicit CheckpointDirectory(const std::filesystem::path& path);
-  /// For a directory whose manifest is yet to be written.
-  CheckpointDirectory(std::filesystem::path path, Manifest manifest)
-      : path_(std::move(path)), manifest_(std::move(manifest)) {}
+  /// `manifest` is for a directory whose manifest is yet to be written.
+  explicit CheckpointDirectory(const std::filesystem::path& location, std::optional<Manifest> manifest = {});
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
-  [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
+  [[nodiscard]] const Manifest& get_manifest() const { return chain_->get_manifest(); }
   [[nodiscard]] std::filesystem::path get_file_path(const RangeFile& file) const {
-    return path_ / get_range_file_name(manifest_.id, file);
+    return path_ / get_range_file_name(get_manifest().id, file);
   }
 
-  /// Verifies one copy of a range.
-  [[nodiscard]] RangeReader open_copy(const RangeFile& file) const;
-  /// Opens the first intact copy.
-  [[nodiscard]] RangeReader open_range(size_t range_index) const;
+  // These two do not open the parent of an increment.
+  [[nodiscard]] RangeReader open_own_copy(const RangeFile& file) const { return chain_->open_own_copy(file); }
+  [[nodiscard]] RangeReader open_own_file(size_t range_index) const { return chain_->open_own_file(range_index); }
+  /// Opens the first intact copy, and those in the ancestors that it builds on.
+  [[nodiscard]] RangeReader open_range(size_t range_index) const {
+    return chain_->add_ancestors(open_own_file(range_index));
+  }
   /// Throws unless every range has an intact copy.
   void verify_ranges() const;
 
@@ -34,7 +35,7 @@ class CheckpointDirectory {
 
  private:
   std::filesystem::path path_;
-  Manifest manifest_;
+  std::shared_ptr<const CheckpointChain> chain_;
 };
 
 }  // namespace chainps

@@ -13,6 +13,7 @@
 #include "checkpoint_tools/directory.h"
 #include "client/blocking_calls.h"
 #include "os/direct_file.h"
+#include "os/location.h"
 #include "os/polling.h"
 #include "wire/admin_messages.h"
 
@@ -32,6 +33,10 @@ class FileClient final : private ConnectionHandler {
   void download_file(const ReadFileRequest& request, const std::function<void(std::span<const std::byte>)>& sink) {
     for (FileResponse response; !response.is_done; sink(response.bytes))
       response = call_server(encode_message(request));
+  }
+
+  std::vector<std::string> list_files(const std::string& directory) {
+    return call_server(encode_message(ListFilesRequest{directory})).names;
   }
 
   void start_read(const ReadFileRequest& request) { loop_.send_frame(connection_, encode_message(request)); }
@@ -86,7 +91,7 @@ std::vector<ServerInfo> list_reachable_servers(const ClusterFile& cluster, Durat
 
 /// Removes the copy unless it is intact.
 Status check_copy(const CheckpointDirectory& output, const RangeFile& file) try {
-  std::ignore = output.open_copy(file);
+  std::ignore = output.open_own_copy(file);
   return {};
 } catch (const Error& error) {
   if (error.get_code() == StatusCode::kIoError) throw;
@@ -191,7 +196,7 @@ Manifest download_manifest(const ClusterFile& cluster, const std::string& direct
 Manifest gather_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory,
                            const std::filesystem::path& output_directory, Duration timeout) {
   const auto create_downloader = [&, servers = list_reachable_servers(cluster, timeout)] {
-    return Downloader{EventLoop(cluster.read_credentials()), servers, std::filesystem::absolute(directory), timeout};
+    return Downloader{EventLoop(cluster.read_credentials()), servers, resolve_location(directory.native()), timeout};
   };
   const std::vector<Manifest> manifests = create_downloader().download_newest_manifests();
   const FileDescriptor lock = lock_output_directory(output_directory, [&](const std::string& name) {
@@ -256,6 +261,26 @@ Status check_shared_directory(const ClusterFile& cluster, const ClusterMap& map,
     result = make_status(StatusCode::kUnavailable, "cannot check that {:?} is shared: {}", directory, status.message);
   }
   return result;
+}
+
+Status check_chain_files(const ClusterFile& cluster, const CheckpointCatalog& catalog, const CatalogEntry& entry,
+                         Duration timeout) {
+  EventLoop loop(cluster.read_credentials());
+  Status status;
+  for (const ServerInfo& server : list_reachable_servers(cluster, timeout)) {
+    try {
+      FileClient client(loop, server, kCheckpointSilenceTimeout);
+      for (const CatalogEntry* member : catalog.list_chain(entry)) {
+        if (!member->is_complete(client.list_files(member->directory)))
+          throw_error(StatusCode::kNotFound, "server {:?} lacks files of checkpoint {:?}", server.name,
+                      member->directory);
+      }
+      return {};
+    } catch (const Error& error) {
+      status = error.get_status();
+    }
+  }
+  return status;
 }
 
 void remove_checkpoints(const ClusterFile& cluster, const std::vector<std::string>& directories) {

@@ -17,6 +17,10 @@ Manifest gather_checkpoint(const ClusterFile& cluster, const std::filesystem::pa
 Status check_shared_directory(const ClusterFile& cluster, const ClusterMap& map, const std::string& directory,
                               const Manifest& manifest, Duration timeout);
 
+/// Returns an error unless some server lists all files of `entry` and of its ancestors, which are on shared storage.
+Status check_chain_files(const ClusterFile& cluster, const CheckpointCatalog& catalog, const CatalogEntry& entry,
+                         Duration timeout);
+
 void remove_checkpoints(const ClusterFile& cluster, const std::vector<std::string>& directories);
 
 }  // namespace chainps

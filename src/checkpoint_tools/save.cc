@@ -4,9 +4,11 @@
 
 #include <thread>
 
+#include "base/containers.h"
 #include "checkpoint/coordinator.h"
 #include "checkpoint_tools/remote_files.h"
 #include "client/blocking_calls.h"
+#include "os/location.h"
 #include "os/unix_time.h"
 
 namespace chainps {
@@ -31,12 +33,15 @@ Status run_attempt(EventLoop& loop, const CheckpointCoordinator& coordinator, Du
 }  // namespace
 
 Manifest write_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory, Duration timeout,
-                          const std::stop_token& stop_token, const std::function<void()>& before_publication) {
+                          const std::stop_token& stop_token, const std::function<void()>& before_publication,
+                          const std::optional<CheckpointParent>& parent) {
   EventLoop loop(cluster.read_credentials());
-  const std::string path = std::filesystem::absolute(directory);
-  const bool is_shared = cluster.checkpoint_storage == CheckpointStorage::kShared;
+  const std::string path = resolve_location(directory.native());
+  const bool is_shared = cluster.is_shared_location(path);
   const auto check_files = [&](const ClusterMap& map, const Manifest& manifest) {
-    return is_shared ? check_shared_directory(cluster, map, path, manifest, kSharedCheckTimeout) : Status{};
+    return is_shared && !is_object_location(path)
+               ? check_shared_directory(cluster, map, path, manifest, kSharedCheckTimeout)
+               : Status{};
   };
   for (TimePoint deadline = TimePoint::max();;) {
     CheckpointCoordinator coordinator(loop, cluster.managers,
@@ -44,7 +49,8 @@ Manifest write_checkpoint(const ClusterFile& cluster, const std::filesystem::pat
                                        .is_shared = is_shared,
                                        .unix_time_s = get_unix_time_s(),
                                        .check_files = check_files,
-                                       .before_publication = before_publication});
+                                       .before_publication = before_publication,
+                                       .parent = parent});
     const Status status = run_attempt(loop, coordinator, timeout, stop_token);
     if (status.is_ok()) return coordinator.get_manifest();
     if (status.code != StatusCode::kResourceExhausted) {
@@ -58,23 +64,41 @@ Manifest write_checkpoint(const ClusterFile& cluster, const std::filesystem::pat
 
 // Invariant: only a checkpoint that the catalog lists is reported as saved. A drain hands over no other.
 Manifest save_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory, Duration timeout,
-                         const std::stop_token& stop_token, const std::function<void()>& before_publication) {
-  Manifest manifest = write_checkpoint(cluster, directory, timeout, stop_token, before_publication);
-  // One directory has one entry, with or without a trailing slash.
-  const std::filesystem::path path = (std::filesystem::absolute(directory) / "").parent_path();
+                         const std::stop_token& stop_token, const std::function<void()>& before_publication,
+                         const std::optional<CheckpointParent>& parent) {
+  Manifest manifest = write_checkpoint(cluster, directory, timeout, stop_token, before_publication, parent);
+  const std::string path = resolve_location(directory.native());
   const CatalogRequest request{.manifest = {{.id = manifest.id,
                                              .unix_time_s = manifest.unix_time_s,
                                              .ranges = manifest.ranges,
-                                             .source = manifest.source}},
+                                             .source = manifest.source,
+                                             .parent = manifest.parent}},
                                .directory = path,
-                               .is_shared = cluster.checkpoint_storage == CheckpointStorage::kShared};
+                               .is_shared = cluster.is_shared_location(path)};
   try {
     call_manager<CatalogResponse>(cluster, request, timeout);
   } catch (const Error& error) {
-    throw_error(error.get_code(), "the servers have written {:?}, but the managers have not listed it: {}",
-                path.native(), error.what());
+    throw_error(error.get_code(), "the servers have written {:?}, but the managers have not listed it: {}", path,
+                error.what());
   }
   return manifest;
+}
+
+CheckpointParent find_parent(const ClusterFile& cluster, const std::string& location, const std::string& directory,
+                             Duration timeout) {
+  const std::string path = resolve_location(location);
+  // On the servers' own disks, drains would scatter the files of a range's chain, which one server must read together.
+  if (!cluster.is_shared_location(path) || !cluster.is_shared_location(directory)) {
+    throw_error(StatusCode::kInvalidArgument,
+                "the parent {:?} and its increment {:?} need checkpoint_storage = \"shared\" or s3:// locations", path,
+                directory);
+  }
+  const CheckpointCatalog catalog = call_manager<CatalogResponse>(cluster, CatalogRequest{}, timeout).catalog;
+  const CatalogEntry* entry = find_element(catalog.checkpoints, path, &CatalogEntry::directory);
+  if (entry == nullptr || !entry->is_saved())
+    throw_error(StatusCode::kNotFound, "the catalog has no checkpoint {:?}; see 'chainps checkpoints list'", path);
+  throw_if_error(check_chain_files(cluster, catalog, *entry, timeout));
+  return {entry->id, path};
 }
 
 std::filesystem::path make_automatic_checkpoint_path(const ClusterFile& cluster) {

@@ -8,10 +8,12 @@
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
+#include "checkpoint/chain.h"
 #include "checkpoint/loader.h"
 #include "checkpoint_tools/blocking_store.h"
 #include "checkpoint_tools/save.h"
 #include "client/blocking_calls.h"
+#include "storage/storage.h"
 #include "wire/row_records.h"
 
 namespace chainps {
@@ -70,18 +72,18 @@ class ShareWorker::Job {
     std::map<PartIndex, std::vector<RangeFile>> held_files;
     std::string file_error;
     try {
-      const StoredFile file{request_.location, std::string(kManifestName)};
-      manifest_ = decode_manifest_file(read_stored_file(file), file.get_path());
-      if (manifest_.id != request_.checkpoint)
+      chain_.emplace(request_.location, std::bind_front(&Job::open_source, this));
+      if (get_manifest().id != request_.checkpoint)
         throw_error(StatusCode::kConflict, "{:?} has another checkpoint", request_.location);
-      const std::vector<std::string> names = list_stored_files(request_.location);
-      for (PartIndex part = 0; part < manifest_.ranges.size(); ++part) {
-        for (const RangeFile& copy : manifest_.ranges[part]) {
-          if (std::ranges::binary_search(names, get_range_file_name(manifest_.id, copy)))
+      chain_->check_ancestors();
+      const std::vector<std::string> names = list_location(request_.location);
+      for (PartIndex part = 0; part < get_manifest().ranges.size(); ++part) {
+        for (const RangeFile& copy : get_manifest().ranges[part]) {
+          if (std::ranges::binary_search(names, get_range_file_name(get_manifest().id, copy)))
             held_files[part].push_back(copy);
         }
       }
-      held_files[count_parts(manifest_) - 1] = {};
+      held_files[count_parts(get_manifest()) - 1] = {};
     } catch (const std::exception& error) {
       file_error = error.what();
     }
@@ -101,6 +103,7 @@ class ShareWorker::Job {
   }
 
  private:
+  [[nodiscard]] const Manifest& get_manifest() const { return chain_->get_manifest(); }
   [[nodiscard]] bool is_loading() const { return request_.target_cluster != ClusterId{}; }
 
   /// Requires mutex_.
@@ -152,38 +155,39 @@ class ShareWorker::Job {
     read_part(part, [&](const TableRecord& table, const auto&... records) {
       if (!contains_value(request_.skipped_tables, table.id)) loader.load_records(table, records...);
     });
-    if (part == manifest_.ranges.size()) loader.load_sessions(manifest_);
+    if (part == get_manifest().ranges.size()) loader.load_sessions(get_manifest());
     loader.flush_requests();
-    if (part < manifest_.ranges.size()) write_log("loaded range {} of checkpoint {:?}", part, request_.location);
+    if (part < get_manifest().ranges.size()) write_log("loaded range {} of checkpoint {:?}", part, request_.location);
   }
 
   /// Passes the rows of the first intact copy to `sink`, and counts them by table. Forgets the unreadable copies.
   std::vector<uint64_t> read_part(PartIndex part, const ImportSink& sink) {
-    if (part == manifest_.ranges.size()) return {};
+    if (part == get_manifest().ranges.size()) return {};
     while (true) {
       std::unique_lock lock(mutex_);
       const RangeFile copy = held_files_.at(part).front();
       lock.unlock();
-      const StoredFile file{request_.location, get_range_file_name(manifest_.id, copy)};
-      std::vector<uint64_t> row_counts(manifest_.tables.size());
+      std::vector<uint64_t> row_counts(get_manifest().tables.size());
+      bool is_open = false;  // Until then, errors name their files.
       bool is_in_sink = false;
       try {
-        RangeReader(manifest_, copy, open_source(file))
-            .read_records([&](const TableRecord& table, ImportLayout layout, auto records) {
-              is_in_sink = true;
-              sink(table, layout, records);
-              is_in_sink = false;
-              // Push counters count as the rows that take as much memory.
-              const ImportLayout row_layout = std::min(layout, ImportLayout::kRowsWithAges);
-              row_counts.at(&table - manifest_.tables.data()) +=
-                  records.size() / get_record_bytes(table.spec, row_layout);
-            });
+        const RangeReader reader = chain_->add_ancestors(chain_->open_own_copy(copy));
+        is_open = true;
+        reader.read_records([&](const TableRecord& table, ImportLayout layout, auto records) {
+          is_in_sink = true;
+          sink(table, layout, records);
+          is_in_sink = false;
+          // Push counters count as the rows that take as much memory.
+          const ImportLayout row_layout = std::min(layout, ImportLayout::kRowsWithAges);
+          row_counts.at(&table - get_manifest().tables.data()) +=
+              records.size() / get_record_bytes(table.spec, row_layout);
+        });
         return row_counts;
       } catch (const Error& error) {
         if (is_in_sink || !is_file_error(error)) throw;
         lock.lock();
-        const bool has_path = error.get_code() != StatusCode::kDataLoss;
-        response_.file_error = has_path ? error.what() : fmt::format("{}: {}", file.get_path(), error.what());
+        const std::string path = join_location(request_.location, get_range_file_name(get_manifest().id, copy));
+        response_.file_error = is_open ? fmt::format("{}: {}", path, error.what()) : error.what();
         std::vector<RangeFile>& copies = held_files_.at(part);
         copies.erase(copies.begin());
         if (!copies.empty()) continue;
@@ -203,8 +207,8 @@ class ShareWorker::Job {
 
   const ClusterFile cluster_;
   const ShareRequest request_;
-  Manifest manifest_;  // Constant once the files are listed.
-  ClusterMap map_;     // Constant once it has ranges.
+  std::optional<CheckpointChain> chain_;  // Constant once the files are listed.
+  ClusterMap map_;                        // Constant once it has ranges.
   std::atomic<TimePoint> expiry_time_ = TimePoint::max();
   std::atomic<TimePoint> progress_time_ = TimePoint::clock::now();
 

@@ -1,6 +1,5 @@
 #include <nlohmann/json.hpp>
 
-#include "base/containers.h"
 #include "base/text.h"
 #include "checkpoint/catalog.h"
 #include "checkpoint/file_calls.h"
@@ -8,6 +7,7 @@
 #include "cli/options.h"
 #include "cli/text_table.h"
 #include "client/blocking_calls.h"
+#include "os/location.h"
 #include "os/unix_time.h"
 
 namespace chainps {
@@ -36,8 +36,10 @@ FileStates survey_checkpoints(const ClusterFile& cluster, const CheckpointCatalo
       has_answer = has_answer || call->response.status.is_ok();
       names.insert(names.end(), call->response.names.begin(), call->response.names.end());
     }
-    const bool is_complete =
-        contains_value(names, kManifestName) && count_ranges_with_file(entry.id, names) >= entry.range_count;
+    // A parent precedes its increments.
+    const std::vector<const CatalogEntry*> chain = catalog.list_chain(entry);
+    const bool is_complete = entry.is_complete(names) &&
+                             (chain.size() == 1 || !chain[1]->is_saved() || states[chain[1]->directory] == "present");
     if (!has_answer) {
       states[entry.directory] = "unknown";
     } else if (is_complete) {
@@ -76,12 +78,12 @@ std::string format_catalog_json(const CheckpointCatalog& catalog, const FileStat
 std::string format_catalog_text(const CheckpointCatalog& catalog, const FileStates& states) {
   std::vector<Row> rows = {{"TIME", "ORIGIN", "SIZE", "HOLDERS", "FILES", "LOCATION"}};
   for (const CatalogEntry& entry : catalog.list_saved()) {
-    rows.push_back(
-        {entry.unix_time_s != 0 ? format_unix_time(entry.unix_time_s) : "-",
-         std::string(kCheckpointOriginNames.at(to_underlying(entry.origin))) + (entry.is_pinned ? ",pinned" : ""),
-         entry.byte_count != 0 ? format_bytes(entry.byte_count) : "-",
-         entry.holders.empty() ? "-" : fmt::to_string(entry.holders.size()), std::string(states.at(entry.directory)),
-         entry.directory});
+    rows.push_back({entry.unix_time_s != 0 ? format_unix_time(entry.unix_time_s) : "-",
+                    std::string(kCheckpointOriginNames.at(to_underlying(entry.origin))) +
+                        (entry.parent != CheckpointId{} ? ",increment" : "") + (entry.is_pinned ? ",pinned" : ""),
+                    entry.byte_count != 0 ? format_bytes(entry.byte_count) : "-",
+                    entry.holders.empty() ? "-" : fmt::to_string(entry.holders.size()),
+                    std::string(states.at(entry.directory)), entry.directory});
   }
   if (rows.size() == 1) return "No checkpoint has been saved.\n";
   return fmt::format("Latest: {}\n{}", replace_control_characters(catalog.latest_directory), format_table(rows));
@@ -90,8 +92,7 @@ std::string format_catalog_text(const CheckpointCatalog& catalog, const FileStat
 void add_pin_command(CLI::App& group, const std::string& name, const std::string& description, bool is_pinned) {
   const auto directory = std::make_shared<std::string>();
   const auto send_request = [directory, is_pinned](const ClusterArguments& arguments) {
-    const CatalogRequest request{.directory = (std::filesystem::absolute(*directory) / "").parent_path(),
-                                 .is_pinned = is_pinned};
+    const CatalogRequest request{.directory = resolve_location(*directory), .is_pinned = is_pinned};
     call_manager<CatalogResponse>(ClusterFile::read(arguments.cluster_file), request, arguments.timeout);
   };
   add_cluster_command(group, name, description, send_request)

@@ -116,6 +116,9 @@ void add_init_command(CLI::App& app) {
   add_count_option(command, "--checkpoint-interval", cluster.checkpoint_interval_s, 0, UINT32_MAX,
                    "Seconds between periodic checkpoints, or 0 for none");
   add_checkpoint_retention_option(command, cluster.checkpoint_retention);
+  add_count_option(command, "--checkpoint-increments", cluster.checkpoint_increments, 0,
+                   ClusterFile::kMaxCheckpointIncrements,
+                   "Periodic checkpoints after each whole one that hold only the changes");
   CLI::Option* etcd =
       command.add_option("--etcd", cluster.etcd_endpoints, "Use this etcd, instead of one that the managers run")
           ->type_name("URL,...")

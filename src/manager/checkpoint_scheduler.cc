@@ -45,37 +45,44 @@ void relocate_checkpoints(CheckpointCatalog& catalog, const std::filesystem::pat
 
 void remove_obsolete_checkpoints(const ClusterFile& cluster, CatalogStore& store,
                                  const CheckpointCatalog& catalog) try {
-  std::vector<std::string> directories = catalog.list_obsolete_directories();
-  const std::string restore_location = store.read_restore_location();
+  std::vector<std::string> directories = catalog.list_obsolete_directories(store.read_restore_location());
   std::erase_if(directories, [&](const std::string& directory) {
     // Invariant: on shared storage, a cluster removes nothing outside its checkpoint_directory. It may be a copy of the
     // cluster that owns those files.
-    return directory == restore_location || (cluster.checkpoint_storage == CheckpointStorage::kShared &&
-                                             !is_in_directory(directory, cluster.checkpoint_directory));
+    return cluster.is_shared_location(directory) && !is_in_directory(directory, cluster.checkpoint_directory);
   });
   remove_checkpoints(cluster, directories);
 } catch (const Error& error) {  // The next checkpoint repeats the removal.
   write_warning("cannot remove the failed or expired checkpoints: {}", error.what());
 }
 
+/// The removal of the parent or a change of checkpoint_directory costs a whole checkpoint, and breaks no later one.
+std::optional<CheckpointParent> choose_periodic_parent(const ClusterFile& cluster, const CheckpointCatalog& catalog,
+                                                       Duration timeout) {
+  const CatalogEntry* entry = catalog.find_periodic_parent(cluster.checkpoint_increments);
+  if (entry == nullptr || !is_in_directory(entry->directory, cluster.checkpoint_directory) ||
+      !check_chain_files(cluster, catalog, *entry, timeout).is_ok())
+    return std::nullopt;
+  return CheckpointParent{entry->id, entry->directory};
+}
+
 /// Takes the checkpoint whose start the catalog has, records its outcome, and removes the obsolete checkpoints.
-Status complete_checkpoint(const ClusterFile& cluster, CatalogStore& store, const std::string& directory,
-                           const std::stop_token& stop_token, Duration timeout) {
+Status complete_checkpoint(const ClusterFile& cluster, CatalogStore& store, CheckpointCatalog catalog,
+                           const std::string& directory, const std::stop_token& stop_token, Duration timeout) {
   Status status;
   std::optional<Manifest> manifest;
   try {
-    manifest = write_checkpoint(cluster, directory, timeout, stop_token);
+    manifest = write_checkpoint(cluster, directory, timeout, stop_token, {},
+                                choose_periodic_parent(cluster, catalog, timeout));
   } catch (const Error& error) {
     status = error.get_status();
   }
-  const bool is_shared = cluster.checkpoint_storage == CheckpointStorage::kShared;
+  const bool is_shared = cluster.is_shared_location(directory);
   const std::vector<RetentionRule> retention = parse_retention_rules(cluster.checkpoint_retention);
-  const auto record_outcome = [&](CheckpointCatalog& catalog) {
-    if (manifest)
-      status = catalog.record_saved(directory, CheckpointOrigin::kPeriodic, *manifest, is_shared, retention);
-    if (!status.is_ok()) catalog.record_failure(directory, stop_token.stop_requested() ? "" : status.message);
+  const auto record_outcome = [&](CheckpointCatalog& value) {
+    if (manifest) status = value.record_saved(directory, CheckpointOrigin::kPeriodic, *manifest, is_shared, retention);
+    if (!status.is_ok()) value.record_failure(directory, stop_token.stop_requested() ? "" : status.message);
   };
-  CheckpointCatalog catalog;
   for (const TimePoint deadline = TimePoint::clock::now() + timeout;;) {
     try {
       catalog = store.update_catalog(record_outcome);
@@ -99,8 +106,9 @@ Status complete_checkpoint(const ClusterFile& cluster, CatalogStore& store, cons
 void take_periodic_checkpoint(const ClusterFile& cluster, const std::string& directory,
                               const std::stop_token& stop_token, Duration timeout) {
   CatalogStore store{EtcdClient(cluster, timeout)};
-  store.update_catalog([&](CheckpointCatalog& catalog) { catalog.record_start(directory); });
-  throw_if_error(complete_checkpoint(cluster, store, directory, stop_token, timeout));
+  const CheckpointCatalog catalog =
+      store.update_catalog([&](CheckpointCatalog& value) { value.record_start(directory); });
+  throw_if_error(complete_checkpoint(cluster, store, catalog, directory, stop_token, timeout));
 }
 
 CheckpointScheduler::CheckpointScheduler(ClusterFile cluster, CatalogStore& store, StatusQuery query_status)
@@ -130,7 +138,7 @@ void CheckpointScheduler::poll_catalog(const std::stop_token& stop_token) {
     if (!has_own_start()) return;
   }
   const std::string directory = std::exchange(unconfirmed_directory_, {});
-  const Status status = complete_checkpoint(cluster_, store_, directory, stop_token, kCheckpointTimeout);
+  const Status status = complete_checkpoint(cluster_, store_, catalog, directory, stop_token, kCheckpointTimeout);
   if (!status.is_ok()) write_error("cannot save checkpoint {:?}: {}", directory, status.message);
 }
 

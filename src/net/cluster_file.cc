@@ -9,6 +9,7 @@
 #include "base/retention.h"
 #include "net/address.h"
 #include "os/file.h"
+#include "os/location.h"
 #include "os/path_checks.h"
 #include "os/toml_reader.h"
 
@@ -88,6 +89,7 @@ ClusterFile ClusterFile::read(const Path& path) {
   } catch (const Error& error) {
     reader.reject_value("checkpoint_retention", error.what());
   }
+  cluster.checkpoint_increments = reader.read_integer("checkpoint_increments", 0, kMaxCheckpointIncrements, 0);
   for (const auto& [key, member] : kPathKeys) {
     const std::string value = reader.read_string(key, (cluster.*member).native());
     if (const Status status = validate_file_path(value); !status.is_ok()) reader.reject_value(key, status.message);
@@ -102,6 +104,9 @@ ClusterFile ClusterFile::read(const Path& path) {
     reader.reject_value("etcd_user", "expected etcd_password_file too");
   }
   if (cluster.checkpoint_directory.empty()) reader.reject_value("checkpoint_directory", "expected a path");
+  if (cluster.checkpoint_increments > 0 && !cluster.is_shared_location(cluster.checkpoint_directory.native()))
+    reader.reject_value("checkpoint_increments",
+                        "expected checkpoint_storage = \"shared\", or an s3:// checkpoint_directory");
   if (cluster.secret_file.empty()) reader.reject_value("secret_file", "expected a path");
   return cluster;
 }
@@ -112,6 +117,10 @@ void ClusterFile::check_checkpoint_directory() const {
   throw_error(status.code,
               "checkpoint_directory is {:?}, but this server {}; change it in the cluster file of every node",
               checkpoint_directory.native(), status.message);
+}
+
+bool ClusterFile::is_shared_location(std::string_view location) const {
+  return checkpoint_storage == CheckpointStorage::kShared || is_object_location(location);
 }
 
 Credentials ClusterFile::read_credentials() const {
@@ -135,6 +144,7 @@ void ClusterFile::write(const Path& path) const {
   for (const auto& [key, member] : kCountKeys) table.insert(key, this->*member);
   if (!etcd_user.empty()) table.insert("etcd_user", etcd_user);
   if (!checkpoint_retention.empty()) table.insert("checkpoint_retention", make_array(checkpoint_retention));
+  if (checkpoint_increments > 0) table.insert("checkpoint_increments", checkpoint_increments);
   if (shuffles_tokens) table.insert("shuffle_tokens", true);
   if (min_failure_timeout_ms != kDefaultMinFailureTimeoutMs)
     table.insert("min_failure_timeout_ms", min_failure_timeout_ms);

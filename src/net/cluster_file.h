@@ -26,6 +26,8 @@ inline constexpr uint32_t kDefaultMinFailureTimeoutMs = 100;
 
 /// The content of cluster.toml. A relative path in the file is relative to the file's directory.
 struct ClusterFile {
+  static constexpr uint32_t kMaxCheckpointIncrements = 100;
+
   std::vector<std::string> managers;        // host:port
   std::vector<std::string> etcd_endpoints;  // http://host:port or https://host:port
   std::vector<std::string> etcd_peers;      // host:port for each endpoint. Empty unless chainps runs etcd.
@@ -53,6 +55,10 @@ struct ClusterFile {
   /// each checkpoint takes disk space that would otherwise admit rows. Set it for continuous training. See
   /// journal/rollback.md.
   std::vector<std::string> checkpoint_retention;
+  /// The periodic checkpoints after each whole one that hold only changes. With 1% of the rows changed, each takes 1%
+  /// of the bytes. There is none by default, because a restore reads the whole chain, and a damaged file breaks all
+  /// that follow it. Set it if few rows change per interval. See journal/incremental-checkpoints.md.
+  uint32_t checkpoint_increments = 0;
 
   /// The result has absolute paths. Throws an Error that names the file, the key and the value.
   static ClusterFile read(const std::filesystem::path& path);
@@ -62,6 +68,8 @@ struct ClusterFile {
 
   /// For the start of a server. Throws if periodic checkpoints are enabled, and this process could not write them.
   void check_checkpoint_directory() const;
+  /// Whether all servers see the same files at `location`, so that each range is written once.
+  [[nodiscard]] bool is_shared_location(std::string_view location) const;
   /// Call it on the result of read().
   [[nodiscard]] Credentials read_credentials() const;
 

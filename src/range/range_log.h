@@ -14,6 +14,8 @@ class LogFollower {
  public:
   virtual ~LogFollower() = default;
 
+  /// `entry` is about to be applied.
+  virtual void prepare_entry(const Buffer& entry) = 0;
   virtual void handle_applied_entry(const Buffer& entry) = 0;
   /// The log is being destroyed.
   virtual void handle_log_end() = 0;
@@ -91,6 +93,7 @@ class RangeLog {
       retained_bytes_ -= entry.size();
       ++applied_index_;
       if (replay_log_) replay_log_->append_entry(entry);
+      if (follower_ != nullptr) follower_->prepare_entry(entry);
       observer(entry, state_.apply_entry(entry, std::move(reservation)));
       if (follower_ != nullptr) follower_->handle_applied_entry(entry);
     }

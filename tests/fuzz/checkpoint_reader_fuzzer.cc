@@ -33,9 +33,11 @@ bool read_files(const Buffer& manifest_file, const RangeFile& file, std::span<co
     const RangeReader reader(manifest, file, [&](uint64_t offset) {
       return Buffer::copy_from(content.subspan(offset, std::min(kPieceBytes, content.size() - offset)));
     });
-    reader.read_rows([](const TableRecord& table, std::span<const std::byte> records) {
+    const auto check_records = [](const TableRecord& table, std::span<const std::byte> records, auto... /*times*/) {
       CHAINPS_CHECK(records.size() % get_record_bytes(table.spec) == 0);
-    });
+    };
+    reader.is_increment() ? reader.read_changes(check_records, [](const auto&... /*deletions*/) {})
+                          : reader.read_rows(check_records);
     return true;
   } catch (const Error&) {
     return false;
@@ -77,7 +79,13 @@ std::vector<FuzzInput> generate_seeds() {
                                messages.build_message(FrameType::kStreamEnd), build_push(3),
                                messages.build_message(FrameType::kCheckpointStop), build_push(4), build_push(5)});
   CHAINPS_CHECK(read_frames(frames));
-  return {concatenate_frames(frames)};
+  std::vector increment = frames;
+  const std::array<uint64_t, 2> deleted_ids = {1, 9};
+  increment.insert(increment.begin() + 2, {messages.build_message(FrameType::kIncrementBegin),
+                                           messages.build_message(FrameType::kDeletedRows, kNoLogIndex,
+                                                                  std::as_bytes(std::span(deleted_ids)))});
+  CHAINPS_CHECK(read_frames(increment));
+  return {concatenate_frames(frames), concatenate_frames(increment)};
 }
 
 void run_input(std::span<const std::byte> input) {

@@ -19,6 +19,7 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "catch_up",
                             "checked_checkpoint",
                             "checked_churn_rows",
+                            "checked_increment",
                             "commit_spans_entries",
                             "compaction",
                             "copy_abandoned",
@@ -130,7 +131,8 @@ INSTANTIATE_TEST_SUITE_P(
                     "catch_up_keeps_stale_suffix", "catch_up_skips_queued_entry", "replay_log_has_gap",
                     "oldest_cached_request", "no_synced_epoch", "drop_by_name", "creation_ignores_drops",
                     "connected_session_expires", "no_restore_acknowledgement", "lose_deletion",
-                    "skip_row_behind_cursor", "apply_with_latest_definition", "push_mixes_definitions"),
+                    "skip_row_behind_cursor", "apply_with_latest_definition", "push_mixes_definitions",
+                    "increment_without_deletions", "increment_without_pushed_rows"),
     [](const auto& test) { return test.param; });
 
 TEST_P(SeededBug, IsCaught) {

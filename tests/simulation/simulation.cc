@@ -187,7 +187,7 @@ void Simulation::replace_cluster(const std::string& directory) {
   for (const VirtualProcess* process : network.list_processes()) replaced_processes_.insert(process);
   forget_delivered_frames();
   const Manifest manifest = read_manifest(cluster.checkpoint_disk, directory);
-  workload.restore_history(manifest, read_saved_rows(cluster.checkpoint_disk, directory, manifest));
+  workload.restore_history(manifest, read_saved_rows(cluster.checkpoint_disk, directory));
   cluster.replace_cluster(manifest);
 }
 

@@ -37,7 +37,7 @@ void check_checkpoint(const History& history, const Checkpointer& checkpointer, 
   record_probe("checked_checkpoint");
   const std::string& directory = checkpointer.options.directory;
   const Manifest manifest = read_manifest(disk, directory);
-  auto row_counts = count_saved_rows_per_push(history, read_saved_rows(disk, directory, manifest));
+  auto row_counts = count_saved_rows_per_push(history, read_saved_rows(disk, directory));
 
   for (const Call& push : history.calls) {
     if (push.kind != CallKind::kPush || push.rows.empty()) continue;

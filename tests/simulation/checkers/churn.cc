@@ -109,7 +109,7 @@ void check_saved_churn_rows(Simulation& simulation, const std::string& directory
   const History& history = simulation.workload.get_history();
   const Manifest manifest = read_manifest(simulation.cluster.checkpoint_disk, directory);
   StoredValues values;
-  for (const auto& [key, row] : read_saved_rows(simulation.cluster.checkpoint_disk, directory, manifest)) {
+  for (const auto& [key, row] : read_saved_rows(simulation.cluster.checkpoint_disk, directory)) {
     if (key.first == history.churn_table->id) values[key.second] = row.front();
   }
   for (const ChurnRow& row : history.churn_rows) {

@@ -17,6 +17,10 @@ struct Checkpointer : VirtualProcess {
 
   [[nodiscard]] bool has_succeeded() const { return coordinator.get_outcome() && coordinator.get_outcome()->is_ok(); }
 
+  [[nodiscard]] CheckpointParent get_parent_reference() const {
+    return {coordinator.get_manifest().id, options.directory};
+  }
+
   CheckpointOptions options;
   EventNumber start_event;
   CheckpointCoordinator coordinator;

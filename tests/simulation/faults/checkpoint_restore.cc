@@ -159,7 +159,8 @@ void CheckpointRestore::load_part(const std::string& directory, const Manifest& 
   const ClusterMap map = cluster.get_map();
   CheckpointLoader loader(process.get_loop(), cluster.get_manager_addresses(), map, run_loop);
   if (part == manifest.ranges.size()) return loader.load_sessions(manifest);
-  open_range_file(cluster.checkpoint_disk, directory, manifest, context_.random.draw_element(manifest.ranges[part]))
+  const CheckpointChain chain = open_checkpoint(cluster.checkpoint_disk, directory);
+  chain.add_ancestors(chain.open_own_copy(context_.random.draw_element(manifest.ranges[part])))
       .read_records(std::bind_front(&CheckpointLoader::load_records, &loader));
   loader.flush_requests();
 }

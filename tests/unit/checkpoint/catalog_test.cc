@@ -45,6 +45,48 @@ TEST(CheckpointCatalog, RetainsTwoPeriodicCheckpointsAndAllOthers) {
   EXPECT_THAT(catalog.find_latest()->holders, ElementsAre("server-1", "server-2", "server-3"));
 }
 
+Status save_increment(CheckpointCatalog& catalog, CheckpointOrigin origin, uint64_t id, uint64_t parent) {
+  Manifest manifest = make_catalog_manifest(id);
+  manifest.parent = {CheckpointId{parent}};
+  if (origin == kPeriodic) catalog.record_start(fmt::format("/{}", id));
+  return catalog.record_saved(fmt::format("/{}", id), origin, manifest, /*is_shared=*/true);
+}
+
+TEST(CheckpointCatalog, ExpiresAChainOnlyOnceNoRetainedCheckpointBuildsOnIt) {
+  CheckpointCatalog catalog;
+  save_in_catalog(catalog, "/1", kPeriodic, 1);
+  for (uint64_t id = 2; id <= 40; ++id) {
+    ASSERT_EQ(catalog.find_periodic_parent(39)->id, CheckpointId{id - 1});
+    ASSERT_TRUE(save_increment(catalog, kPeriodic, id, id - 1).is_ok());
+  }
+  EXPECT_EQ(catalog.find_periodic_parent(39), nullptr);
+  save_in_catalog(catalog, "/41", kPeriodic, 41);
+  EXPECT_EQ(catalog.list_saved().size(), 41);
+  ASSERT_TRUE(save_increment(catalog, kPeriodic, 42, 41).is_ok());
+  EXPECT_THAT(list_saved_directories(catalog), ElementsAre("/41", "/42"));
+  EXPECT_EQ(catalog.list_obsolete_directories().size(), 40);
+  EXPECT_EQ(save_increment(catalog, kManual, 43, 40).code, StatusCode::kConflict);
+
+  // A restore that has verified an increment before it expired needs its ancestors too.
+  EXPECT_THAT(catalog.list_obsolete_directories("/38"), ElementsAre("/39", "/40"));
+  catalog.record_restored("/38", CheckpointId{38}, 38);
+  save_in_catalog(catalog, "/manual", kManual, 44);
+  EXPECT_THAT(catalog.list_obsolete_directories(), ElementsAre("/39", "/40"));
+}
+
+TEST(CheckpointCatalog, KeepsThePeriodicAncestorsOfAManualIncrementAlsoAfterForgettingIt) {
+  CheckpointCatalog catalog;
+  save_in_catalog(catalog, "/1", kPeriodic, 1);
+  ASSERT_TRUE(save_increment(catalog, kPeriodic, 2, 1).is_ok());
+  ASSERT_TRUE(save_increment(catalog, kManual, 3, 2).is_ok());
+  for (const uint64_t id : {4, 5, 6}) save_in_catalog(catalog, fmt::format("/{}", id), kPeriodic, id);
+  EXPECT_THAT(catalog.list_obsolete_directories(), ElementsAre("/4"));
+  for (uint64_t id = 10; id < 110; ++id) save_in_catalog(catalog, fmt::format("/{:04000}", id), kManual, id);
+  ASSERT_THAT(list_saved_directories(catalog), testing::Not(testing::Contains("/3")));
+  save_in_catalog(catalog, "/200", kPeriodic, 200);
+  EXPECT_THAT(catalog.list_obsolete_directories(), ElementsAre("/4", "/5"));
+}
+
 TEST(CheckpointCatalog, KeepsAPinnedCheckpointUntilItIsUnpinned) {
   CheckpointCatalog catalog;
   save_in_catalog(catalog, "/1", kPeriodic, 1);

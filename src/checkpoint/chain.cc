@@ -1,0 +1,83 @@
+#include "checkpoint/chain.h"
+
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "base/error.h"
+
+namespace chainps {
+
+CheckpointChain::CheckpointChain(std::string location, FileOpener open_file, std::optional<Manifest> manifest)
+    : open_file_(std::move(open_file)), own_{std::move(location)} {
+  own_.manifest = manifest ? *std::move(manifest) : read_manifest(own_.location);
+}
+
+Manifest CheckpointChain::read_manifest(const std::string& location) const {
+  const StoredFile file{location, std::string(kManifestName)};
+  return decode_manifest_file(read_all_bytes(open_file_(file)), file.get_path());
+}
+
+const std::vector<CheckpointChain::Checkpoint>& CheckpointChain::get_ancestors() const {
+  const std::scoped_lock lock(mutex_);
+  if (!ancestors_.empty()) return ancestors_;
+  std::vector<Checkpoint> ancestors;
+  std::set ids{own_.manifest.id};
+  for (const Checkpoint* child = &own_; child->manifest.parent; child = &ancestors.back()) {
+    Checkpoint parent{child->manifest.parent->resolve_location(child->location)};
+    try {
+      parent.manifest = read_manifest(parent.location);
+    } catch (const Error& error) {
+      throw_error(error.get_code(), "{:?} is an increment and needs its parent: {}", child->location, error.what());
+    }
+    if (parent.manifest.id != child->manifest.parent->id || !ids.insert(parent.manifest.id).second) {
+      throw_error(StatusCode::kDataLoss, "{:?} is an increment, but {:?} has another checkpoint than its parent",
+                  child->location, parent.location);
+    }
+    ancestors.push_back(std::move(parent));
+  }
+  // Other threads may be reading the empty list of a whole checkpoint.
+  if (!ancestors.empty()) ancestors_ = std::move(ancestors);
+  return ancestors_;
+}
+
+RangeReader CheckpointChain::open_file(const Checkpoint& checkpoint, const RangeFile& file) const {
+  const StoredFile stored{checkpoint.location, get_range_file_name(checkpoint.manifest.id, file)};
+  try {
+    return {checkpoint.manifest, file, open_file_(stored)};
+  } catch (const Error& error) {
+    if (error.get_code() == StatusCode::kNotFound || error.get_code() == StatusCode::kIoError) throw;  // Has the path.
+    throw_error(error.get_code(), "{}: {}", stored.get_path(), error.what());
+  }
+}
+
+RangeReader CheckpointChain::open_first_copy(const Checkpoint& checkpoint, const std::vector<RangeFile>& copies) const {
+  std::vector<std::string> failures;
+  for (const RangeFile& file : copies) {
+    try {
+      return open_file(checkpoint, file);
+    } catch (const Error& error) {
+      if (error.get_code() == StatusCode::kCancelled || error.get_code() == StatusCode::kUnavailable) throw;
+      failures.emplace_back(error.what());
+    }
+  }
+  throw_error(StatusCode::kDataLoss, "{}{}", fmt::join(failures, "; "),
+              failures.size() > 1 ? " (a checkpoint on the servers' own disks needs 'chainps gather' first)" : "");
+}
+
+// A replica has its parent's mark only if it descends from a range of the parent by splits. So one range has its arc.
+RangeReader CheckpointChain::add_ancestors(RangeReader reader) const {
+  if (!reader.needs_ancestor()) return reader;
+  const Arc arc = reader.get_arc();
+  for (const Checkpoint& ancestor : get_ancestors()) {
+    const auto copies = std::ranges::find_if(ancestor.manifest.ranges,
+                                             [&](const auto& files) { return files.front().arc.contains(arc); });
+    if (copies == ancestor.manifest.ranges.end()) break;
+    reader.add_ancestor(open_first_copy(ancestor, *copies));
+    if (!reader.needs_ancestor()) return reader;
+  }
+  throw_error(StatusCode::kDataLoss, "no ancestor of {:?} has all rows from ring position {} to {}", own_.location,
+              arc.first, arc.last);
+}
+
+}  // namespace chainps
