@@ -69,7 +69,9 @@ foreach(target chainps_etcd chainps_manager)
   target_compile_options(${target} PRIVATE -O1 $<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
   set_target_properties(${target} PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)
 endforeach()
-set_source_files_properties(src/base/fmt_library.cc src/etcd/connection.cc
+set_source_files_properties(src/storage/http_client.cc PROPERTIES
+  SKIP_PRECOMPILE_HEADERS ON COMPILE_OPTIONS "-O1;$<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>")
+set_source_files_properties(src/base/fmt_library.cc src/etcd/connection.cc src/storage/http_client.cc
   PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 
 include(cmake/install.cmake)

@@ -399,17 +399,23 @@ class Client:
                 self._auxiliary_client.accept_rollback()
             accept_rollback(self)
 
-    def save_checkpoint(self, directory: str | os.PathLike[str]) -> None:
+    def save_checkpoint(
+        self, directory: str | os.PathLike[str], *, parent: str | os.PathLike[str] | None = None
+    ) -> None:
         """Runs `chainps checkpoint`, and returns when the checkpoint is synced. Other workers keep training.
 
         Args:
-            directory: A new or empty directory on the servers' machines. It receives every table with its optimizer
-                state, each named worker's `last_step`, and every push that this client has submitted.
+            directory: A new or empty directory on the servers' machines, or an `s3://` URL. It receives every table
+                with its optimizer state, each named worker's `last_step`, and every push that this client has
+                submitted.
+            parent: An earlier checkpoint. Only the changes since then are written, so a restore needs it too.
         """
         if not os.fspath(check_type("directory", directory, str | os.PathLike, "a path")):
             raise InvalidArgumentError("directory must not be empty")
+        if parent is not None:
+            parent = os.fsdecode(check_type("parent", parent, str | os.PathLike, "a path"))
         self.flush()
-        run_command("checkpoint", cluster=self.cluster_file, output=os.fsdecode(directory))
+        run_command("checkpoint", cluster=self.cluster_file, output=os.fsdecode(directory), parent=parent)
 
     def close(self, timeout: float | None = None) -> None:
         """Flushes and ends the session. Even if it raises, the client is closed and no acknowledged push is lost."""

@@ -34,7 +34,7 @@ class RangeWriter final : private LogFollower {
   [[nodiscard]] const RangeSnapshot& get_final_snapshot() const { return final_snapshot_; }
   [[nodiscard]] bool is_increment() const { return changes_ != nullptr; }
   [[nodiscard]] const RecordWriter& get_records() const { return records_; }
-  [[nodiscard]] Status get_status() const { return sync_status_.value_or(Status{}); }
+  [[nodiscard]] Status get_status() const { return sync_status_.value_or(records_.get_file().get_status()); }
 
  private:
   void prepare_entry(const Buffer& entry) override;

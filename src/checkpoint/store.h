@@ -36,7 +36,8 @@ class CheckpointStore {
   virtual std::unique_ptr<InputFile> read_file(const StoredFile& file) = 0;
   /// Creates a small file atomically and durably. Fails with kConflict if it exists with another content.
   virtual void publish_file(const StoredFile& file, Buffer content, Callback callback) = 0;
-  /// Best effort. An empty name removes what remains of a location that has no file.
+  /// Best effort. An empty name removes what a location has besides files: its unfinished uploads, or its
+  /// directory if that is empty.
   virtual void remove_file(const StoredFile& file) = 0;
   /// Calls back with the sorted names. A location that does not exist has none.
   virtual void list_files(const std::string& location, ListCallback callback) = 0;

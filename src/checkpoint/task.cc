@@ -196,6 +196,7 @@ void CheckpointTask::publish_manifest() {
     for (const std::string& name : self->request_.abandoned_names) {
       if (parse_range_file_name(name) == self->request_.id) self->store_.remove_file(self->locate_file(name));
     }
+    self->store_.remove_file(self->locate_file(""));  // The uploads of servers that have crashed.
   };
   store_.publish_file(locate_file(kManifestName), Buffer::copy_from(manifest_file_), finish_phase);
 }

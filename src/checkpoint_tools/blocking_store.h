@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stop_token>
+
 #include "checkpoint/range_reader.h"
 #include "checkpoint/store.h"
 
@@ -7,7 +9,6 @@
 namespace chainps {
 
 /// Each offset must be 0 or the end of the previous result. Use the source on one thread at a time.
-ByteSource open_stored_file(const StoredFile& file);
-Buffer read_stored_file(const StoredFile& file);
+ByteSource open_stored_file(const StoredFile& file, std::stop_token stop_token = {});
 
 }  // namespace chainps

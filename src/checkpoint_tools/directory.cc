@@ -10,7 +10,8 @@ namespace chainps {
 
 CheckpointDirectory::CheckpointDirectory(const std::filesystem::path& location, std::optional<Manifest> manifest)
     : path_(resolve_location(location.native())),
-      chain_(std::make_shared<CheckpointChain>(path_, open_stored_file, std::move(manifest))) {}
+      chain_(std::make_shared<CheckpointChain>(
+          path_, [](const StoredFile& file) { return open_stored_file(file); }, std::move(manifest))) {}
 
 void CheckpointDirectory::verify_ranges() const {
   process_ranges([this](const IndexSource& take_index) {

@@ -283,13 +283,15 @@ Status check_chain_files(const ClusterFile& cluster, const CheckpointCatalog& ca
   return status;
 }
 
-void remove_checkpoints(const ClusterFile& cluster, const std::vector<std::string>& directories) {
+void remove_checkpoints(const ClusterFile& cluster, std::vector<std::string> directories) {
   EventLoop loop(cluster.read_credentials());
   Status status;
   for (const ServerInfo& server : list_reachable_servers(cluster, kCheckpointSilenceTimeout)) {
     try {
       FileClient client(loop, server, kCheckpointSilenceTimeout);
       for (const std::string& directory : directories) client.remove_checkpoint(directory);
+      std::erase_if(directories, is_object_location);  // All servers see the same objects.
+      if (directories.empty()) return;
     } catch (const Error& error) {
       status = error.get_status();
     }

@@ -21,6 +21,6 @@ Status check_shared_directory(const ClusterFile& cluster, const ClusterMap& map,
 Status check_chain_files(const ClusterFile& cluster, const CheckpointCatalog& catalog, const CatalogEntry& entry,
                          Duration timeout);
 
-void remove_checkpoints(const ClusterFile& cluster, const std::vector<std::string>& directories);
+void remove_checkpoints(const ClusterFile& cluster, std::vector<std::string> directories);
 
 }  // namespace chainps

@@ -36,7 +36,10 @@ class ShareWorker::Job {
   Job(ClusterFile cluster, ShareRequest request) : cluster_(std::move(cluster)), request_(std::move(request)) {}
 
   [[nodiscard]] bool is_abandoned() const { return TimePoint::clock::now() >= expiry_time_.load(); }
-  void abandon() { expiry_time_ = TimePoint::min(); }
+  void abandon() {
+    expiry_time_ = TimePoint::min();
+    stop_source_.request_stop();
+  }
 
   /// Returns the parts to pass to run_part(), so that at most `max_running_count` run.
   std::vector<PartIndex> start_parts(const ShareRequest& request, const ClusterMap& map, size_t max_running_count) {
@@ -68,7 +71,8 @@ class ShareWorker::Job {
     return response;
   }
 
-  void list_files() {
+  /// Returns false if it must be repeated, because the object store does not answer.
+  bool try_list_files() {
     std::map<PartIndex, std::vector<RangeFile>> held_files;
     std::string file_error;
     try {
@@ -76,7 +80,7 @@ class ShareWorker::Job {
       if (get_manifest().id != request_.checkpoint)
         throw_error(StatusCode::kConflict, "{:?} has another checkpoint", request_.location);
       chain_->check_ancestors();
-      const std::vector<std::string> names = list_location(request_.location);
+      const std::vector<std::string> names = list_location(request_.location, stop_source_.get_token());
       for (PartIndex part = 0; part < get_manifest().ranges.size(); ++part) {
         for (const RangeFile& copy : get_manifest().ranges[part]) {
           if (std::ranges::binary_search(names, get_range_file_name(get_manifest().id, copy)))
@@ -85,11 +89,14 @@ class ShareWorker::Job {
       }
       held_files[count_parts(get_manifest()) - 1] = {};
     } catch (const std::exception& error) {
+      const auto* own_error = dynamic_cast<const Error*>(&error);
+      if (own_error != nullptr && own_error->get_code() == StatusCode::kUnavailable && !is_abandoned()) return false;
       file_error = error.what();
     }
     const std::scoped_lock lock(mutex_);
     held_files_ = std::move(held_files);
     response_ = {.has_listed_files = true, .file_error = file_error};
+    return true;
   }
 
   /// Continues with the rest of the share.
@@ -198,7 +205,7 @@ class ShareWorker::Job {
   }
 
   ByteSource open_source(const StoredFile& file) {
-    return [this, source = open_stored_file(file)](uint64_t offset) {
+    return [this, source = open_stored_file(file, stop_source_.get_token())](uint64_t offset) {
       check_cancellation();
       progress_time_ = TimePoint::clock::now();
       return source(offset);
@@ -209,6 +216,7 @@ class ShareWorker::Job {
   const ShareRequest request_;
   std::optional<CheckpointChain> chain_;  // Constant once the files are listed.
   ClusterMap map_;                        // Constant once it has ranges.
+  std::stop_source stop_source_;
   std::atomic<TimePoint> expiry_time_ = TimePoint::max();
   std::atomic<TimePoint> progress_time_ = TimePoint::clock::now();
 
@@ -236,7 +244,9 @@ ShareResponse ShareWorker::answer_request(const ShareRequest& request, const Clu
   std::shared_ptr<Job>& job = jobs_[request.job_id];
   if (!job) {
     job = std::make_shared<Job>(cluster_, request);
-    boost::asio::post(*threads_, [job] { job->list_files(); });
+    boost::asio::post(*threads_, [job] {
+      while (!job->try_list_files()) std::this_thread::sleep_for(kLoadRetryDelay);
+    });
   }
   for (const PartIndex part : job->start_parts(request, map, thread_count_))
     boost::asio::post(*threads_, [job, part] { job->run_parts(part); });

@@ -97,7 +97,7 @@ void add_pin_command(CLI::App& group, const std::string& name, const std::string
   };
   add_cluster_command(group, name, description, send_request)
       .add_option("checkpoint", *directory, "Its location, as 'checkpoints list' shows it")
-      ->type_name("DIR")
+      ->type_name("DIR|URL")
       ->required();
 }
 

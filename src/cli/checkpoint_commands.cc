@@ -21,11 +21,7 @@ struct CheckpointPaths {
 };
 
 void add_checkpoint_argument(CLI::App& command, std::string& directory) {
-  command.add_option("checkpoint", directory, "The checkpoint's directory")->type_name("DIR")->required();
-}
-
-void add_output_option(CLI::App& command, std::string& directory, const std::string& location) {
-  command.add_option("--output", directory, "A new or empty directory " + location)->type_name("DIR")->required();
+  command.add_option("checkpoint", directory, "The checkpoint's directory")->type_name("DIR|URL")->required();
 }
 
 void print_checkpoint(std::string_view verb, const Manifest& manifest, const std::string& directory) {
@@ -35,14 +31,25 @@ void print_checkpoint(std::string_view verb, const Manifest& manifest, const std
 }
 
 void add_save_command(CLI::App& app) {
-  const auto directory = std::make_shared<std::string>();
-  const auto run_save = [directory](const ClusterArguments& arguments) {
+  const auto paths = std::make_shared<CheckpointPaths>();
+  const auto run_save = [paths](const ClusterArguments& arguments) {
     const ClusterFile cluster = ClusterFile::read(arguments.cluster_file);
-    print_checkpoint("Saved", save_checkpoint(cluster, *directory, arguments.timeout), *directory);
+    std::optional<CheckpointParent> parent;
+    if (!paths->input.empty()) parent = find_parent(cluster, paths->input, paths->output, arguments.timeout);
+    const Manifest manifest = save_checkpoint(cluster, paths->output, arguments.timeout, {}, {}, parent);
+    print_checkpoint("Saved", manifest, paths->output);
+    if (parent && !manifest.parent)
+      fmt::print("It holds all rows, because no range knows its changes since the parent.\n");
   };
   CLI::App& command =
       add_cluster_command(app, "checkpoint", "Save the model while training continues", run_save, kCheckpointTimeout);
-  add_output_option(command, *directory, "that the servers write to");
+  command.add_option("--output", paths->output, "A new or empty directory that the servers write to")
+      ->type_name("DIR|URL")
+      ->required();
+  command
+      .add_option("--parent", paths->input,
+                  "Write only the changes since this checkpoint, which a restore then needs too")
+      ->type_name("DIR|URL");
 }
 
 void add_gather_command(CLI::App& app) {
@@ -54,7 +61,9 @@ void add_gather_command(CLI::App& app) {
   };
   CLI::App& command = add_cluster_command(app, "gather", "Copy a checkpoint from the servers' own disks", run_gather);
   add_checkpoint_argument(command, paths->input);
-  add_output_option(command, paths->output, "on this machine");
+  command.add_option("--output", paths->output, "A new or empty directory on this machine")
+      ->type_name("DIR")
+      ->required();
 }
 
 void print_progress(const std::string& line) {

@@ -64,9 +64,11 @@ void run_export(const ExportArguments& arguments) {
 void add_export_commands(CLI::App& app) {
   const auto arguments = std::make_shared<ExportArguments>();
   CLI::App& command = *app.add_subcommand("export", "Convert a checkpoint to safetensors files");
-  command.add_option("checkpoint", arguments->checkpoint, "The checkpoint's directory")->type_name("DIR")->required();
+  command.add_option("checkpoint", arguments->checkpoint, "The checkpoint's directory")
+      ->type_name("DIR|URL")
+      ->required();
   command.add_option("--output", arguments->output, "A new or empty directory for model.safetensors")
-      ->type_name("DIR")
+      ->type_name("DIR|URL")
       ->required();
   add_export_options(command, arguments->options);
   command.callback([arguments] { run_export(*arguments); });

@@ -73,7 +73,7 @@ void add_import_command(CLI::App& app) {
       app, "import", "Assign the tensors of a safetensors file to tables",
       [arguments](const ClusterArguments& cluster) { run_import(*arguments, cluster); }, kCheckpointTimeout);
   command.add_option("file", arguments->path, "A safetensors file, the index of a sharded one, or their directory")
-      ->type_name("PATH")
+      ->type_name("PATH|URL")
       ->required();
   command
       .add_option("--tensor", arguments->selections,

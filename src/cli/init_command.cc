@@ -74,6 +74,11 @@ void run_init(const InitArguments& arguments) {
                             address.add_port_offset(kEtcdPeerPortOffset).to_string()});
   }
   throw_if_error(validate_manager_settings(get_manager_settings(cluster)));
+  if (cluster.checkpoint_increments > 0 && !cluster.is_shared_location(cluster.checkpoint_directory.native())) {
+    throw_error(StatusCode::kInvalidArgument,
+                "--checkpoint-increments is {}, which needs --checkpoint-storage shared or an s3:// --checkpoint-dir",
+                cluster.checkpoint_increments);
+  }
   const bool has_external_etcd = !cluster.etcd_endpoints.empty();
   if (has_external_etcd) configure_external_etcd(cluster);
   create_directories(directory);
@@ -103,7 +108,7 @@ void add_init_command(CLI::App& app) {
   command
       .add_option("--checkpoint-dir", cluster.checkpoint_directory,
                   "Where the servers write periodic checkpoints; a relative path starts at the managers' cluster file")
-      ->type_name("DIR")
+      ->type_name("DIR|URL")
       ->capture_default_str();
   const auto set_storage = [&cluster](const std::string& name) {
     cluster.checkpoint_storage = name == "shared" ? CheckpointStorage::kShared : CheckpointStorage::kLocal;

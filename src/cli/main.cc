@@ -10,6 +10,7 @@
 #include "cli/environment_options.h"
 #include "cli/version.h"
 #include "net/openssl_setup.h"
+#include "os/location.h"
 #include "os/path_checks.h"
 #include "os/resources.h"
 
@@ -31,8 +32,10 @@ int report_error(const std::exception& error, int exit_code) {
 /// path if its type name says so.
 void add_value_checks(CLI::App& command) {
   const auto check_path = [](const std::string& value) { return validate_file_path(value).message; };
+  const auto check_location = [](const std::string& value) { return validate_location(value).message; };
   const auto check_value = [](const std::string& value) { return value.empty() ? "the value is empty" : ""; };
   for (CLI::Option* option : command.get_options()) {
+    if (option->get_type_name().ends_with("|URL")) option->check(check_location);
     if (option->get_expected_min() > 0) option->check(check_value);
     if (contains_value(kPathTypeNames, option->get_type_name())) option->check(check_path);
   }

@@ -23,9 +23,19 @@
 #include "os/service_manager.h"
 #include "os/supervisor.h"
 #include "server/server_process.h"
+#include "storage/storage.h"
 
 namespace chainps {
 namespace {
+
+void check_checkpoint_directory(const ClusterFile& cluster) {
+  const Status status =
+      cluster.checkpoint_interval_s > 0 ? check_writable_location(cluster.checkpoint_directory) : Status{};
+  if (status.is_ok()) return;
+  throw_error(status.code,
+              "checkpoint_directory is {:?}, but this server {}; change it in the cluster file of every node",
+              cluster.checkpoint_directory.native(), status.message);
+}
 
 /// Returns nullopt once a signal is pending, and the options of the next process once a restore has replaced its
 /// cluster.
@@ -72,7 +82,7 @@ ServerOptions& configure_server_command(CLI::App& command) {
                    fmt::format("The same as a --grace-period that is {} s longer", kStopReserve / 1s));
   command.callback([cluster_file, options, grace_period] {
     options->cluster = ClusterFile::read(*cluster_file);
-    options->cluster.check_checkpoint_directory();
+    check_checkpoint_directory(options->cluster);
     const TerminationSignals signals;
     options->on_stop_request = [] { kill(getpid(), SIGINT); };
     // One step of 2,000 workers that are due at once, or that a failover has stalled, is about 50 MiB per server. The

@@ -173,7 +173,7 @@ void add_down_command(CLI::App& app) {
   add_data_directory_option(down, arguments->data_directory);
   down.add_option("--output", arguments->options.output_directory,
                   "For the checkpoint that precedes the stop (default: among the periodic ones)")
-      ->type_name("DIR");
+      ->type_name("DIR|URL");
   down.add_flag("--discard", arguments->options.discards_model, "Delete the model; the next 'up' starts empty")
       ->excludes("--output");
   down.callback([arguments] { report_stop(LocalCluster::attach(arguments->data_directory).stop(arguments->options)); });
@@ -195,7 +195,7 @@ void add_up_commands(CLI::App& app) {
               "Let each repair read from more servers, at a cost in CPU time");
   add_encryption_option(up, options.encryption);
   add_durability_option(up, options.durability);
-  up.add_option("--restore", options.restore_directory, "Replace the model by this checkpoint")->type_name("DIR");
+  up.add_option("--restore", options.restore_directory, "Replace the model by this checkpoint")->type_name("DIR|URL");
   add_count_option(up, "--checkpoint-interval", options.checkpoint_interval_s, 0, UINT32_MAX,
                    "Seconds between periodic checkpoints; 0 disables them");
   add_checkpoint_retention_option(up, options.checkpoint_retention);

@@ -11,6 +11,7 @@
 #include "launcher/node_processes.h"
 #include "manager/checkpoint_scheduler.h"
 #include "manager/server_stop.h"
+#include "os/location.h"
 #include "os/polling.h"
 
 namespace chainps {
@@ -138,7 +139,7 @@ fs::path take_checkpoint(const ClusterFile& cluster, const fs::path& directory, 
   });
   if (!directory.empty()) {
     save_checkpoint(cluster, directory, timeout, cancellation.get_token());
-    return absolute(directory);
+    return resolve_location(directory.native());
   }
   const fs::path path = make_automatic_checkpoint_path(cluster);
   take_periodic_checkpoint(cluster, path, cancellation.get_token(), timeout);

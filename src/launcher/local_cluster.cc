@@ -84,12 +84,16 @@ void keep_inherited_checkpoints(const ClusterFile& cluster) {
   });
 }
 
+fs::path locate_checkpoint(const fs::path& data_directory, const fs::path& checkpoint) {
+  return is_object_location(checkpoint.native()) ? checkpoint : data_directory / checkpoint;
+}
+
 std::string format_restore_advice(const fs::path& data_directory, const fs::path& checkpoint) {
   return fmt::format(
       "To continue from {1}, without any later pushes: chainps up --data-dir {0} --restore {2}\n"
       "To start with an empty model, first run: chainps down --data-dir {0} --discard",
       quote_shell_word(data_directory), checkpoint.empty() ? "a checkpoint" : "the latest checkpoint",
-      checkpoint.empty() ? "DIR" : quote_shell_word(data_directory / checkpoint));
+      checkpoint.empty() ? "DIR" : quote_shell_word(locate_checkpoint(data_directory, checkpoint)));
 }
 
 LocalNode& get_recorded_node(ClusterRecord& record, std::string_view name) {
@@ -151,7 +155,8 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
   }
   if (!options.restore_directory.empty()) verify_checkpoint(directory, options.restore_directory, options);
   if (!record.has_model() && record.pending_checkpoint.empty()) remove_node_data(directory, record, NodeRole::kEtcd);
-  if (!options.restore_directory.empty()) record.pending_checkpoint = absolute(options.restore_directory);
+  if (!options.restore_directory.empty())
+    record.pending_checkpoint = resolve_location(options.restore_directory.native());
   if (!options.restore_directory.empty() || !record.has_model()) record.phase = ClusterPhase::kEmpty;
   record.format_version = kStoredFormatVersion;
   record.launcher = get_current_process();
@@ -239,9 +244,10 @@ void LocalCluster::start_nodes(const fs::path& cluster_file, StartMonitor& monit
   record.is_copy = false;
   if (replaces_model) {
     const fs::path& checkpoint = record.pending_checkpoint;
-    request_restore(monitor.cluster, {.location = checkpoint.empty() ? fs::path() : data_directory_ / checkpoint,
-                                      .assumes_stopped = true,
-                                      .is_offline = true});
+    request_restore(monitor.cluster,
+                    {.location = checkpoint.empty() ? fs::path() : locate_checkpoint(data_directory_, checkpoint),
+                     .assumes_stopped = true,
+                     .is_offline = true});
   }
   // Invariant: no server runs in ClusterPhase::kEmpty, in which any command may delete the nodes' files.
   record.phase = ClusterPhase::kStarting;

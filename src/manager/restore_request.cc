@@ -13,6 +13,7 @@
 #include "client/blocking_calls.h"
 #include "manager/etcd_records.h"
 #include "membership/map_record.h"
+#include "os/location.h"
 #include "os/polling.h"
 #include "os/random_id.h"
 #include "os/unix_time.h"
@@ -110,7 +111,7 @@ class RestoreSubmission {
   }
 
   void verify_checkpoint() {
-    const std::string location = std::filesystem::absolute(options_.location);
+    const std::string location = resolve_location(options_.location);
     manifest_ = is_offline_ ? CheckpointDirectory(location).get_manifest()
                             : find_manifest(cluster_, location, options_.timeout);
     request_ = {.location = location,
@@ -130,7 +131,7 @@ class RestoreSubmission {
         cluster_.checkpoint_directory / fmt::format("rollback-{:016x}", generate_random_id());
     const Manifest current = write_checkpoint(cluster_, location, options_.timeout);
     KeptTables& kept = request_.kept_tables.emplace(
-        KeptTables{std::filesystem::absolute(location), current.id, static_cast<PartIndex>(current.ranges.size())});
+        KeptTables{resolve_location(location.native()), current.id, static_cast<PartIndex>(current.ranges.size())});
     const std::vector<TableId> kept_ids = options_.select_kept_tables(current.tables);
     for (const TableRecord& table : current.tables) {
       if (!contains_value(kept_ids, table.id)) {

@@ -92,8 +92,14 @@ ClusterFile ClusterFile::read(const Path& path) {
   cluster.checkpoint_increments = reader.read_integer("checkpoint_increments", 0, kMaxCheckpointIncrements, 0);
   for (const auto& [key, member] : kPathKeys) {
     const std::string value = reader.read_string(key, (cluster.*member).native());
-    if (const Status status = validate_file_path(value); !status.is_ok()) reader.reject_value(key, status.message);
-    cluster.*member = value.empty() ? Path() : get_directory(path) / value;
+    const Status status =
+        member == &ClusterFile::checkpoint_directory ? validate_location(value) : validate_file_path(value);
+    if (!status.is_ok()) reader.reject_value(key, status.message);
+    if (is_object_location(value)) {
+      cluster.*member = resolve_location(value);
+    } else {
+      cluster.*member = value.empty() ? Path() : get_directory(path) / value;
+    }
   }
   reader.reject_unknown_keys();
   if (cluster.managers.empty()) reader.reject_value("managers", "expected at least one address");
@@ -109,14 +115,6 @@ ClusterFile ClusterFile::read(const Path& path) {
                         "expected checkpoint_storage = \"shared\", or an s3:// checkpoint_directory");
   if (cluster.secret_file.empty()) reader.reject_value("secret_file", "expected a path");
   return cluster;
-}
-
-void ClusterFile::check_checkpoint_directory() const {
-  const Status status = checkpoint_interval_s > 0 ? check_writable_directory(checkpoint_directory) : Status{};
-  if (status.is_ok()) return;
-  throw_error(status.code,
-              "checkpoint_directory is {:?}, but this server {}; change it in the cluster file of every node",
-              checkpoint_directory.native(), status.message);
 }
 
 bool ClusterFile::is_shared_location(std::string_view location) const {

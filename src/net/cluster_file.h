@@ -66,8 +66,6 @@ struct ClusterFile {
   /// Creates the secret file unless it exists.
   void write(const std::filesystem::path& path) const;
 
-  /// For the start of a server. Throws if periodic checkpoints are enabled, and this process could not write them.
-  void check_checkpoint_directory() const;
   /// Whether all servers see the same files at `location`, so that each range is written once.
   [[nodiscard]] bool is_shared_location(std::string_view location) const;
   /// Call it on the result of read().

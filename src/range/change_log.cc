@@ -1,6 +1,7 @@
 #include "range/change_log.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/containers.h"
 #include "base/test_hooks.h"

@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "checkpoint/catalog.h"
 #include "checkpoint_tools/save.h"
+#include "os/location.h"
 
 namespace chainps {
 namespace {
@@ -29,7 +30,8 @@ dev_t read_device(fs::path path) {
 }
 
 bool has_periodic_checkpoints_on(dev_t device, const ClusterFile& cluster) {
-  return cluster.checkpoint_interval_s > 0 && read_device(cluster.checkpoint_directory) == device;
+  return cluster.checkpoint_interval_s > 0 && !is_object_location(cluster.checkpoint_directory.native()) &&
+         read_device(cluster.checkpoint_directory) == device;
 }
 
 double compute_disk_to_memory_ratio(const ClusterFile& cluster, dev_t device) {

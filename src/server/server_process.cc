@@ -26,6 +26,7 @@
 #include "server/page_pool.h"
 #include "server/readiness.h"
 #include "server/server_metrics.h"
+#include "storage/object_file_system.h"
 
 namespace chainps {
 namespace {
@@ -78,13 +79,16 @@ size_t choose_file_thread_count(const ServerInfo& server) {
 }
 
 struct ServerThread {
+  static constexpr size_t kMaxUploadCount = 8;
+
   ServerThread(const Credentials& credentials, MemorySource& memory, const DataDirectoryLock& directory,
                const SpaceReservation& reservation, const ServerNodeOptions& options)
       : loop(credentials),
         data_files(loop, choose_file_thread_count(options.info),
                    std::bind_front(&DataDirectoryLock::get_directory, &directory), &reservation),
         node(loop, memory, data_files, options),
-        checkpoint_files(loop, choose_file_thread_count(options.info), {}, &reservation),
+        checkpoint_disk(loop, choose_file_thread_count(options.info), {}, &reservation),
+        checkpoint_files(loop, checkpoint_disk, std::min(choose_file_thread_count(options.info), kMaxUploadCount)),
         checkpoints({options.info, loop, checkpoint_files, node}) {}
 
   /// Returns once `task` has run on the thread.
@@ -98,7 +102,8 @@ struct ServerThread {
   EventLoop loop;
   ThreadedFileSystem data_files;
   ServerNode node;
-  ThreadedFileSystem checkpoint_files;
+  ThreadedFileSystem checkpoint_disk;
+  ObjectFileSystem checkpoint_files;
   CheckpointService checkpoints;
   std::optional<LoopThread> thread{loop};
 };

@@ -5,21 +5,71 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
+
+#include "os/parallel.h"
+#include "os/path_checks.h"
+#include "os/polling.h"
 
 namespace chainps {
 
-RandomAccessFile::RandomAccessFile(std::string location) : location_(std::move(location)) {
+namespace {
+
+void upload_object(const std::filesystem::path& path, const std::string& url) {
+  constexpr size_t kMaxThreadCount = 8;
+  const RandomAccessFile file(path);
+  std::vector<uint64_t> offsets{0};  // Of each part, and of the end.
+  while (offsets.back() < file.get_size())
+    offsets.push_back(std::min(offsets.back() + get_part_bytes(offsets.size() - 1), file.get_size()));
+  const S3Client client;
+  if (offsets.size() <= 2) return client.put_object(url, std::array{file.read_range(0, file.get_size())});
+  const std::string upload_id = client.start_upload(url);
+  std::vector<std::string> etags(offsets.size() - 1);
+  std::atomic<size_t> next_index = 0;
+  try {
+    run_in_parallel(kMaxThreadCount, [&](size_t /*thread_index*/, size_t /*thread_count*/) {
+      try {
+        for (size_t index = next_index++; index < etags.size(); index = next_index++) {
+          const Buffer part = file.read_range(offsets[index], offsets[index + 1] - offsets[index]);
+          etags[index] = client.upload_part(url, upload_id, index, {&part, 1});
+        }
+      } catch (...) {
+        next_index = etags.size();
+        throw;
+      }
+    });
+    client.complete_upload(url, upload_id, etags, file.get_size());
+  } catch (...) {
+    client.abort_upload(url, upload_id);
+    throw;
+  }
+}
+
+}  // namespace
+
+RandomAccessFile::RandomAccessFile(std::string location, const std::stop_token& stop_token)
+    : location_(std::move(location)), client_(stop_token) {
+  if (is_object_location(location_)) {
+    version_ = client_.get_version(location_);
+    return;
+  }
   descriptor_ = open_file(location_, O_RDONLY);
   struct stat status{};
   if (fstat(descriptor_.get(), &status) != 0) throw_errno("cannot read {}", location_);
-  size_ = status.st_size;
+  version_.byte_count = status.st_size;
 }
 
 Buffer RandomAccessFile::read_range(uint64_t offset, size_t byte_count) const {
-  return read_file_range(descriptor_, location_, offset, byte_count);
+  if (descriptor_) return read_file_range(descriptor_, location_, offset, byte_count);
+  byte_count = std::min(byte_count, get_size() - std::min(offset, get_size()));
+  return byte_count > 0 ? client_.read_range(location_, version_, offset, byte_count) : Buffer();
 }
 
 void upload_file(const std::filesystem::path& path, const std::string& location) {
+  if (is_object_location(location)) {
+    upload_object(path, location);
+    return remove_location(path);
+  }
   create_parent_directories(location);
   if (fsync(open_file(path, O_RDONLY).get()) != 0) throw_errno("cannot sync {}", path.native());
   if (rename(path.c_str(), location.c_str()) != 0) throw_errno("cannot rename {} to {}", path.native(), location);
@@ -28,15 +78,19 @@ void upload_file(const std::filesystem::path& path, const std::string& location)
 }
 
 void publish_bytes(const std::string& location, std::string_view content) {
+  if (is_object_location(location))
+    return S3Client().publish_object(location, Buffer::copy_from(std::as_bytes(std::span(content))));
   create_parent_directories(location);
   publish_file(location, content, kPrivateFileMode);
 }
 
 void remove_location(const std::string& location) {
+  if (is_object_location(location)) return S3Client().remove_object(location);
   if (std::remove(location.c_str()) != 0 && errno != ENOENT) throw_errno("cannot remove {}", location);
 }
 
-std::vector<std::string> list_location(const std::string& location) {
+std::vector<std::string> list_location(const std::string& location, const std::stop_token& stop_token) {
+  if (is_object_location(location)) return S3Client(stop_token).list_directory(location);
   std::vector<std::string> names;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(location, error), end; entry != end; entry.increment(error))
@@ -45,6 +99,21 @@ std::vector<std::string> list_location(const std::string& location) {
     throw_error(StatusCode::kIoError, "cannot list {}: {}", location, error.message());
   std::ranges::sort(names);
   return names;
+}
+
+Status check_writable_location(const std::string& location) {
+  if (!is_object_location(location)) return check_writable_directory(location);
+  std::stop_source cancellation;
+  const std::jthread timer([&](const std::stop_token& stop_token) {
+    if (sleep_unless_stopped(stop_token, 3s)) cancellation.request_stop();
+  });
+  try {
+    list_location(location, cancellation.get_token());
+  } catch (const Error& error) {
+    if (error.get_code() != StatusCode::kCancelled && error.get_code() != StatusCode::kUnavailable)
+      return error.get_status();
+  }
+  return {};
 }
 
 }  // namespace chainps

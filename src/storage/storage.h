@@ -1,12 +1,12 @@
 #pragma once
 
 #include <filesystem>
-#include <memory>
 #include <string>
 #include <vector>
 
 #include "os/file.h"
 #include "os/location.h"
+#include "storage/s3_client.h"
 
 // Blocking access to the files at a location (os/location.h). It offers only what an object store can: a file appears
 // whole, and is never changed. All functions are thread-safe, and throw an Error that names the location. A missing
@@ -15,17 +15,19 @@ namespace chainps {
 
 class RandomAccessFile {
  public:
-  explicit RandomAccessFile(std::string location);
+  /// A stop request cancels the requests for an object.
+  explicit RandomAccessFile(std::string location, const std::stop_token& stop_token = {});
 
   [[nodiscard]] const std::string& get_location() const { return location_; }
-  [[nodiscard]] uint64_t get_size() const { return size_; }
+  [[nodiscard]] uint64_t get_size() const { return version_.byte_count; }
   /// Returns fewer than `byte_count` bytes only at the end of the file. For an object, each call is a request.
   [[nodiscard]] Buffer read_range(uint64_t offset, size_t byte_count) const;
 
  private:
   std::string location_;
   FileDescriptor descriptor_;  // None for an object.
-  uint64_t size_ = 0;
+  S3Client client_;
+  ObjectVersion version_;  // Only an object has an ETag.
 };
 
 /// Durably moves the local file at `path` to `location`, which it replaces. A directory must be on the same file
@@ -36,6 +38,10 @@ void publish_bytes(const std::string& location, std::string_view content);
 /// Removes a file or an empty directory, if it exists.
 void remove_location(const std::string& location);
 /// Returns the sorted names of the files and directories in the directory `location`. A missing one has none.
-std::vector<std::string> list_location(const std::string& location);
+std::vector<std::string> list_location(const std::string& location, const std::stop_token& stop_token = {});
+
+/// Returns an error if this process cannot create files in the directory `location`. An object store passes unless it
+/// refuses a listing or the AWS settings are invalid: one that does not answer at once may do so later.
+Status check_writable_location(const std::string& location);
 
 }  // namespace chainps

@@ -28,6 +28,8 @@ class OutputFile {
   virtual void sync_bytes(std::function<void(const Status&)> callback) = 0;
   /// The appended bytes that wait for the disk, apart from a small batch. It drains without a sync.
   [[nodiscard]] virtual size_t get_queued_bytes() const = 0;
+  /// An error may show here before a sync reports it.
+  [[nodiscard]] virtual Status get_status() const { return {}; }
   /// The free space of the disk after the last successful sync, or UINT64_MAX if that is unknown.
   [[nodiscard]] virtual uint64_t get_free_bytes() const { return UINT64_MAX; }
 };

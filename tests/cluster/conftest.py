@@ -1,4 +1,5 @@
 import contextlib
+import shutil
 import signal
 import socket
 import subprocess
@@ -7,6 +8,7 @@ import pytest
 from harness import Cluster
 from namespace_cluster import NamespaceCluster
 from namespace_network import find_missing_requirement
+from object_store import ACCESS_KEY, SECRET_KEY, FaultProxy, ObjectStore
 
 
 @pytest.fixture(autouse=True, scope="session")
@@ -82,3 +84,26 @@ def reserve_ports():
                     return first_port
 
         yield reserve_port_range
+
+
+@pytest.fixture
+def object_store(tmp_path, reserve_ports, monkeypatch):
+    """A MinIO with one bucket. The processes that the test starts use it."""
+    if not shutil.which("minio"):
+        pytest.skip("minio is not installed")
+    store = ObjectStore(tmp_path / "store", reserve_ports(1))
+    monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://{store.address}")
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", ACCESS_KEY)
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", SECRET_KEY)
+    try:
+        store.start()
+        yield store
+    finally:
+        store.kill()
+
+
+@pytest.fixture
+def fault_proxy(object_store, monkeypatch):
+    with FaultProxy(object_store).serve_in_background() as proxy:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", proxy.url)
+        yield proxy

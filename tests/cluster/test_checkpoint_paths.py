@@ -7,7 +7,7 @@ from harness import get_error, read_cluster_file, run_chainps
 
 import chainps
 
-URL = "s3://bucket/model"
+URL = "gs://bucket/model"
 
 
 @pytest.fixture
@@ -43,11 +43,23 @@ def cluster_file(tmp_path):
 )
 def test_command_refuses_a_url(cluster_file, tmp_path, command):
     arguments = [{"URL": URL, "FILE": cluster_file}.get(word, word) for word in command.split()]
-    assert f'"{URL}" has the unsupported URL scheme "s3"' in get_error(*arguments, cwd=tmp_path)
+    assert f'"{URL}" has the unsupported URL scheme "gs"' in get_error(*arguments, cwd=tmp_path)
     assert [path.name for path in tmp_path.iterdir()] == ["init"]
 
 
-@pytest.mark.parametrize("path", ["gs://bucket", "s3:/bucket", "S3A://bucket", "git+ssh://host/x", "file:///tmp/x"])
+@pytest.mark.parametrize(
+    "command",
+    ["gather in --cluster FILE --output URL", "up --data-dir URL", "server --cluster FILE --data-dir URL", "bench URL"],
+)
+def test_only_checkpoints_and_exports_may_be_in_an_object_store(cluster_file, tmp_path, command):
+    arguments = [{"URL": "s3://bucket/model", "FILE": cluster_file}.get(word, word) for word in command.split()]
+    assert 'has the unsupported URL scheme "s3"' in get_error(*arguments, cwd=tmp_path)
+    assert [path.name for path in tmp_path.iterdir()] == ["init"]
+
+
+@pytest.mark.parametrize(
+    "path", ["gs://bucket", "s3://bucket", "s3:/bucket", "S3A://bucket", "git+ssh://host/x", "file:///tmp/x"]
+)
 def test_other_schemes_are_refused(tmp_path, path):
     assert "URL scheme" in get_error("init", "--output", path, "--managers", "a", "--servers", 3, cwd=tmp_path)
 
@@ -73,7 +85,7 @@ def test_client_refuses_a_url(cluster, tmp_path, monkeypatch):
     cluster.start()
     with chainps.connect(cluster.file) as client, pytest.raises(ValueError, match="URL scheme"):
         client.save_checkpoint(URL)
-    assert not (tmp_path / "s3:").exists()
+    assert not (tmp_path / "gs:").exists()
 
 
 def test_init_sets_the_checkpoint_keys(tmp_path):

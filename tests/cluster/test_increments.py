@@ -1,0 +1,49 @@
+"""Incremental checkpoints, on real processes. The simulator covers faults."""
+
+import shutil
+
+import numpy as np
+from harness import get_error
+from test_safe_drain import list_checkpoints
+
+import chainps
+
+IDS = np.arange(100_000)
+
+
+def read_table(cluster):
+    with chainps.connect(cluster.file) as client:
+        table = client.get_table("item")
+        return np.hstack([table.pull(IDS), table.pull_optimizer_state(IDS)])
+
+
+def test_a_chain_is_small_restores_exactly_and_needs_its_parents(cluster, tmp_path):
+    cluster.start(ranges=4)
+    random = np.random.default_rng(0)
+    chain = tmp_path / "chain"
+    with chainps.connect(cluster.file) as client:
+        table = client.create_table("item", 16, chainps.Adagrad())
+        table.push(IDS, random.random((len(IDS), 16), np.float32))
+        client.save_checkpoint(chain / "0")
+        for index in (1, 2):
+            ids = random.choice(IDS, len(IDS) // 100, replace=False)
+            table.push(ids[100:], random.random((len(ids) - 100, 16), np.float32))
+            client.delete_rows({table: ids[:100]})
+            client.save_checkpoint(chain / str(index), parent=chain / str(index - 1))
+    expected = read_table(cluster)
+    entries = list_checkpoints(cluster)
+    assert [entry["parent"] for entry in entries] == [None, entries[0]["id"], entries[1]["id"]]
+    assert all(entry["bytes"] <= entries[0]["bytes"] / 50 for entry in entries[1:])
+
+    shutil.copytree(chain, tmp_path / "copy")
+    cluster.run_command("restore", tmp_path / "copy" / "2", "--ranges", 3)
+    assert (read_table(cluster) == expected).all()
+    cluster.run_command("checkpoint", "--output", chain / "3", "--parent", chain / "2")
+    assert list_checkpoints(cluster)[-1]["parent"] is None
+
+    shutil.rmtree(chain / "0")
+    assert [entry["files"] for entry in list_checkpoints(cluster)[:3]] == ["missing", "incomplete", "incomplete"]
+    assert "needs its parent" in get_error("restore", chain / "2", "--cluster", cluster.file)
+    command = ["checkpoint", "--output", chain / "4", "--cluster", cluster.file, "--parent"]
+    assert "lacks files" in get_error(*command, chain / "2")
+    assert "the catalog has no checkpoint" in get_error(*command, chain / "other")
