@@ -1,6 +1,6 @@
 # Lookups on a GPU, and TorchRec
 
-**On an H200 a DLRM trains 2.6 times the samples per second of 0.3.0, in a single run, so the target of three times is missed.** The design was written
+**On an H200 a DLRM trains 3.0 to 3.6 times the samples per second of 0.3.0, and a fifth of those with local tables.** The design was written
 without a GPU. `tests/python/test_torch_cuda.py` also runs its code with CPU tensors.
 
 ## The problem
@@ -37,12 +37,12 @@ study also listed suspected wrong values.
 
 ## What ran, on a GPU
 
-71c44c4 with PyTorch 2.11, on one H200 and 16 Xeon cores, which also ran three servers of four threads with TLS. I obtained the machine once, so nothing was repeated.
+71c44c4 with PyTorch 2.11, on one H200 and 16 Xeon cores, which also ran three servers of four threads with TLS. These are single runs.
 
 - All 78 of the study's checks pass, with NCCL, streams, autocast and `torch.compile`. No value was wrong.
 - 40 of the project's 41 tests passed. The other expected the float32 gradient of a frequent id to be bitwise repeatable. PyTorch's kernel uses atomic additions
   for few distinct ids unless deterministic algorithms are on (its pull requests 172454 and 187682), and `torch.nn.Embedding` has that kernel too. The test now turns
-  them on, and has not run again since.
+  them on.
 
 | `benchmarks/dlrm_step.py` | Samples/s | Step, ms | Kernels, ms | GPU idle |
 |---|---|---|---|---|
@@ -66,13 +66,20 @@ A second, instrumented run of `window2` took 31.3 ms per step, so runs differ by
 
 **The host's calls per table are the limit**, not the servers. The whole machine used 295 ms of CPU time per step, which would allow 18 ms.
 
-## Built, but not merged: one pooling call
+## One pooling call
 
-[`patches/fused-bags.patch`](patches/fused-bags.patch) pools all `EmbeddingBag` modules of a collection that have equal settings in one autograd function, and compares a
-prefetch's ids in one call. I guess that it saves 10 ms of the 31. It has never run on a GPU, and would replace code that has, so it stays out. With the device path forced
-on CPUs, it passes `test_torch_cuda.py`, and two DDP ranks with unused outputs match `torch.nn`.
+`fused_bags.py` pools all `EmbeddingBag` modules of a collection that have equal settings in one autograd function, and compares a prefetch's ids in one call.
+With it, all 52 tests of the project and the study's 78 checks pass on an H200. Three runs, alternating with 0.3.0, in thousands of samples per second:
+
+| | 0.3.0 | With one pooling call | Ratio of medians | GPU idle |
+|---|---|---|---|---|
+| `plain` | 106, 118, 119 | 377, 392, 392 | 3.3 | 93% |
+| `prefetch` | 156, 172, 149 | 472, 489, 438 | 3.0 | 91% |
+| `window2` | | 583, 559, 564 | 3.6 of `prefetch` | 90% |
+| `window2+bfloat16` | | 704, 667, 674 | 4.3 of `prefetch` | 87% |
+| Local tables | | 2,965, 2,757, 2,624 | | 54% |
+
+By itself it gains 1.2 to 1.5 times over the single runs above, which were on another lease of the machine. The idle share rose, because the kernels now take 3.0 ms instead of 5.4.
 
 - An unused output must give its table no gradient, because Adam would step rows of zeros. PyTorch still calls that weight's post-accumulate hook, which must ignore it.
 - Invalid offsets would read another table's ids, so they are checked first.
-
-To finish, apply it, and run `test_torch_cuda.py` and `test_torch_bag_collection.py` on a GPU. Then alternate `benchmarks/dlrm_step.py plain prefetch` of 0.3.0 with its default variants.
