@@ -43,7 +43,7 @@ def crash_if(condition):
 
 def get_torch_options(rule):
     """Returns the arguments of the class in torch.optim that has the update rule of a chainps.Optimizer."""
-    return {key: value for key, value in vars(rule).items() if key != "weight_decay_mode"}
+    return {key: value for key, value in vars(rule).items() if key not in ("weight_decay_mode", "max_gradient_norm")}
 
 
 def create_counters(client, name):
