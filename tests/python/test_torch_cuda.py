@@ -102,6 +102,7 @@ def assert_equal_states(model, reference, tolerance=1e-5):
         ({}, {"is_weighted": True}, {}),
         ({"container": nn.ModuleDict}, {"dtype": torch.int32}, {}),
         ({"mode": "mean", "padding_idx": 0}, {}, {}),
+        ({"mode": "mean"}, {"dtype": torch.int32}, {}),
         ({"mode": "max"}, {}, {}),
         ({"scale_grad_by_freq": True}, {}, {}),
         ({}, {"max_length": 0}, {}),
@@ -150,6 +151,37 @@ def test_prefetch_serves_only_equal_ids(client, name, device):
     torch.testing.assert_close(model(batch), reference(batch))
 
 
+def test_fused_outputs_are_independent(client, name, device):
+    model, reference = make_models(client, name, device)
+    batch = make_batch(device, is_weighted=True)
+    outputs = model.features(batch)
+    assert outputs["history"].grad_fn is outputs["tags"].grad_fn
+    for key in ("history", "tags"):
+        assert model.features[key].weight.grad is None
+        assert not model.features[key].weight.setup.has_gradients
+        expected = reference.features[key](*batch[key])
+        torch.testing.assert_close(outputs[key], expected)
+        for output in (outputs[key], expected):
+            output.relu_().square().sum().backward()
+    for key in ("history", "tags"):
+        torch.testing.assert_close(model.features[key].weight.grad.materialize(), reference.features[key].weight.grad)
+
+
+def test_bag_with_a_hook_is_called_by_itself(client, name, device):
+    model, _ = make_models(client, name, device)
+    model.features["tags"].register_forward_hook(lambda module, arguments, output: output * 0 + 7)
+    assert model.features(make_batch(device))["tags"].unique().tolist() == [7]
+
+
+@pytest.mark.parametrize("device", ["cpu"], indirect=True)  # On a GPU, PyTorch's assertion would end the context.
+@pytest.mark.parametrize("offsets", [[1, 2], [0, 4]])
+@pytest.mark.parametrize("key", ["history", "tags"])
+def test_invalid_offsets_do_not_reach_the_ids_of_another_table(client, name, device, key, offsets):
+    batch = dict.fromkeys(("history", "tags"), (torch.arange(3), torch.tensor([0, 1])))
+    with pytest.raises(RuntimeError, match="offsets"):
+        make_models(client, name, device)[0].features(batch | {key: (torch.arange(3), torch.tensor(offsets))})
+
+
 def test_every_64_bit_id_selects_its_own_row(client, name, device):
     modules = {key: server.Embedding(None, 2, client=client, name=f"{name}.{key}") for key in "abc"}
     ids = torch.tensor([[-(2**63), 2**63 - 1, -1], [0, 2**63 - 1, 2**40]], device=device)
@@ -196,12 +228,13 @@ def test_state_is_a_copy_on_the_device(client, name):
 
 
 @requires_gpu
-def test_prefetch_on_another_stream(client, name):
+@pytest.mark.parametrize("delayed_key", ["tags", "user"])  # A bag with a hook is not fused.
+def test_prefetch_on_another_stream(client, name, delayed_key):
     """A long kernel delays each pass, so that the next prefetch would overwrite freed indices before their use."""
     model, reference = make_models(client, name, "cuda")
     batches, stream, losses = [make_batch("cuda") for _ in range(6)], torch.cuda.Stream(), []
     torch.cuda.synchronize()
-    model.features["tags"].register_forward_hook(lambda *_: torch.cuda._sleep(20_000_000))
+    model.features[delayed_key].register_forward_hook(lambda *_: torch.cuda._sleep(20_000_000))
     for batch in batches:
         with torch.cuda.stream(stream):
             model.features.prefetch(batch)

@@ -8,7 +8,8 @@ import torch
 from chainps._arguments import check_type
 from chainps.errors import InvalidArgumentError
 from chainps.torch.embedding import EmbeddingBag
-from chainps.torch.module import InputIds, ServerModule, run_eagerly, start_pull
+from chainps.torch.fused_bags import pool_fused_bags
+from chainps.torch.module import InputIds, ServerModule, match_next_prefetches, run_eagerly, start_pull
 
 
 class EmbeddingCollection(torch.nn.ModuleDict):
@@ -21,10 +22,13 @@ class EmbeddingCollection(torch.nn.ModuleDict):
     @run_eagerly
     def forward(self, inputs: Mapping[str, Any]) -> dict[str, torch.Tensor]:
         ids = self._get_ids(inputs)
+        ids |= match_next_prefetches(ids)
         missing_ids = {module: ids[module] for module in ids if not module._is_prefetched(ids[module])}
         try:
             start_pull(missing_ids, is_for_current_pass=True)
-            return {key: self[key](*_get_arguments(self[key], value)) for key, value in inputs.items()}
+            calls = {key: (self[key], _get_arguments(self[key], value)) for key, value in inputs.items()}
+            outputs = pool_fused_bags(calls, ids)
+            return {key: outputs[key] if key in outputs else call[0](*call[1]) for key, call in calls.items()}
         finally:
             for module in missing_ids:
                 module._end_current_pass()

@@ -39,6 +39,14 @@ class DeviceIds:
         return is_comparable and torch.equal(self.values, other.values)  # type: ignore[attr-defined]
 
 
+def are_all_equal(pairs: Sequence[tuple[DeviceIds, DeviceIds]]) -> bool:
+    """Waits for the device once, where `==` would for each pair."""
+    devices = {ids.values.device for pair in pairs for ids in pair}
+    if len(devices) != 1 or any(first.shape != second.shape for first, second in pairs):
+        return False
+    return torch.equal(torch.cat([ids.values for ids, _ in pairs]), torch.cat([ids.values for _, ids in pairs]))
+
+
 @torch.inference_mode(False)  # A training pass may use what an evaluation has prefetched.
 def deduplicate_ids(inputs: Sequence[DeviceIds]) -> None:
     """Also detaches `inputs` from the program's tensors. The results are complete, so any stream may read them."""
@@ -108,6 +116,16 @@ def use_on_current_stream(values: Any, device: torch.device) -> torch.Tensor:
     if values.is_cuda:
         values.record_stream(torch.cuda.current_stream(values.device))
     return values.to(device)  # type: ignore[no-any-return]
+
+
+def concatenate_on_current_stream(parts: Sequence[torch.Tensor], device: torch.device) -> torch.Tensor:
+    """Like `use_on_current_stream`, for several tensors."""
+    parts = [part.to(device) for part in parts]
+    if device.type == "cuda":
+        stream = torch.cuda.current_stream(device)
+        for part in parts:
+            part.record_stream(stream)
+    return torch.cat(parts)
 
 
 def _allocate_buffer(element_count: int, device: torch.device, dtype: torch.dtype) -> torch.Tensor:

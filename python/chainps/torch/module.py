@@ -13,7 +13,7 @@ from chainps.client import Client
 from chainps.errors import ArgumentTypeError, InvalidArgumentError, UnsupportedOperationError
 from chainps.future import Future
 from chainps.table import Ids, Table
-from chainps.torch.device import DeviceIds, DevicePull, deduplicate_ids
+from chainps.torch.device import DeviceIds, DevicePull, are_all_equal, deduplicate_ids
 from chainps.torch.job_gate import get_gate
 
 InputIds: TypeAlias = NDArray[np.uint64] | DeviceIds | None  # The result of `_convert_input`. None for a `Dense`.
@@ -115,6 +115,18 @@ def prefetch(inputs: Mapping[ServerModule, Ids]) -> None:
     Each module's next forward pass with equal ids uses the result, which may lack pushes submitted after this call.
     """
     start_pull({module: module._convert_input(input) for module, input in inputs.items()})
+
+
+def match_next_prefetches(inputs: Mapping[ServerModule, InputIds]) -> dict[ServerModule, InputIds]:
+    """Returns the ids of each module's oldest prefetch if all equal `inputs`. Keys then match by their identity."""
+    pairs = {
+        module: (ids, prefetched_ids)
+        for module, ids in inputs.items()
+        if isinstance(ids, DeviceIds)
+        and module._prefetches
+        and isinstance(prefetched_ids := module._prefetches[0].key[1], DeviceIds)
+    }
+    return {module: pair[1] for module, pair in pairs.items()} if are_all_equal(list(pairs.values())) else {}
 
 
 def start_pull(inputs: Mapping[ServerModule, InputIds], *, is_for_current_pass: bool = False) -> None:

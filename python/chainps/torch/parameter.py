@@ -110,12 +110,14 @@ def select_server_parameters(parameters: Iterable[Any]) -> list[ServerParameter]
 
 @run_eagerly
 def _finish_accumulation(parameter: ServerParameter) -> None:
+    rows, group = parameter.get_gradient_rows(), parameter.backward_group
+    if rows is None or rows.is_pushed or rows.is_cleared:
+        return  # PyTorch also calls this without a new gradient, as for an unused output of fused bags.
     parameter.begin_training()
     window = parameter.table.client._get_push_window()
     parameter.has_new_gradient = parameter.has_optimizer
     parameter.gradient_job_name = None if window is None else window.job_name
-    rows, group = parameter.get_gradient_rows(), parameter.backward_group
-    if rows is not None and group is not None and group.size() > 1 and parameter.process_group is None:
+    if group is not None and group.size() > 1 and parameter.process_group is None:
         # The ranks have exchanged their norms already, as in a reentrant checkpoint or a backward pass in two parts.
         rows.rank_count, rows.global_reductions = group.size(), {}
         if not parameter.has_local_values:

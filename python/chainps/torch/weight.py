@@ -189,9 +189,13 @@ class TableWeight(WeightView, ServerParameter):
         indices: torch.Tensor | None = None,
     ) -> torch.Tensor:
         """Returns the pulled `rows` of distinct `ids`, or those at `indices`. Their gradient flows to this weight."""
+        self.record_read()
+        return _AttachRows.apply(self, ids, rows, padding_index, indices)  # type: ignore[no-any-return, no-untyped-call]
+
+    def record_read(self) -> None:
+        """Call it before a forward pass uses pulled rows."""
         self.matrix.admit_read()
         self.is_read = True
-        return _AttachRows.apply(self, ids, rows, padding_index, indices)  # type: ignore[no-any-return, no-untyped-call]
 
     def __getitem__(self, index: Any) -> torch.Tensor:
         """`weight[ids]` is a lookup, which transfers only those rows."""
