@@ -37,7 +37,7 @@ class JobProgress:
         """For each resumption, the acknowledged steps that it lacked."""
         events = [line.split() for line in (self.directory / f"{rank}.log").read_text().splitlines()]
         pairs = itertools.pairwise(events)
-        return [max(int(last) - int(step), 0) for (_, last), (event, step) in pairs if event == "resumed"]
+        return [max(int(last) - int(step), 0) for (_, last, _), (event, step, _) in pairs if event == "resumed"]
 
     def finish_workers(self):
         (self.directory / "finish").touch()
