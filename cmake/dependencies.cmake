@@ -26,6 +26,8 @@ endif()
 target_include_directories(chainps_dependencies INTERFACE ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(chainps_dependencies INTERFACE
   XXH_INLINE_ALL $<$<BOOL:${CHAINPS_TEST_HOOKS}>:CHAINPS_TEST_HOOKS>)
+set_source_files_properties(src/base/protocol_version.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON SKIP_PRECOMPILE_HEADERS ON
+  COMPILE_DEFINITIONS CHAINPS_VERSION="${PROJECT_VERSION}")
 # Fused multiply-add contraction would make replicas on different CPUs diverge.
 target_compile_options(chainps_dependencies INTERFACE
   -Wall -Wextra -Wno-missing-field-initializers $<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>

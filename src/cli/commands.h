@@ -16,6 +16,7 @@ void add_status_command(CLI::App& app);
 void add_stop_command(CLI::App& app);
 void add_resize_commands(CLI::App& app);
 void add_rolling_restart_command(CLI::App& local_group);
+void add_upgrade_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
 void add_forget_workers_command(CLI::App& app);
 void add_checkpoint_commands(CLI::App& app);

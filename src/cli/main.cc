@@ -67,6 +67,7 @@ int run_command_line(int argc, char** argv) {
   add_status_command(app);
   add_stop_command(app);
   add_resize_commands(app);
+  add_upgrade_command(app);
   add_verify_command(app);
   add_forget_workers_command(app);
   add_checkpoint_commands(app);

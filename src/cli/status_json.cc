@@ -29,6 +29,8 @@ Json describe_server(const StatusResponse& response, const ServerStatus& server)
           {"address", info.address},
           {"metrics_address", info.metrics_address},
           {"pid", info.pid},
+          {"release", info.release},
+          {"protocol_version", info.protocol_version},
           {"state", get_state_name(response.map, server)},
           {"fault", server.fault.empty() ? Json() : Json(server.fault)},
           {"failure_domain", info.failure_domain},
@@ -87,6 +89,7 @@ std::string format_status_json(const StatusReport& report, const Json& additions
                    {"servers", make_array(response.servers, std::bind_front(describe_server, std::cref(response)))},
                    {"ring", make_array(response.map.ring, format_id<ServerId>)},
                    {"ranges", make_array(response.map.ranges, std::bind_front(describe_range, std::cref(response)))}};
+  document["active_version"] = response.map.active_version;
   document["full_servers"] = make_array(response.full_servers, format_id<ServerId>);
   document["recent_failures"] = make_array(response.failures.recent_failures, describe_failure);
   if (const auto& checkpoint = response.checkpoint) {

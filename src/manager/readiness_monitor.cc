@@ -72,7 +72,13 @@ void ReadinessMonitor::check_connections() const {
   while (silent_endpoints.size() < callers.size() && loop.get_time() < deadline)
     loop.run_iteration(deadline - loop.get_time());
 
-  const std::vector<std::string> own_silent_endpoints = query_status_().silent_etcd_endpoints;
+  const StatusResponse status = query_status_();
+  // A manager that is too old for the map is never ready, so a rollback after a finalization stops at the first one.
+  const StatusCode store_code = status.store_status.code;
+  if (status.map.version == kNoMapVersion &&
+      (store_code == StatusCode::kUnavailable || store_code == StatusCode::kInvalidArgument))
+    throw Error(status.store_status);
+  const std::vector<std::string>& own_silent_endpoints = status.silent_etcd_endpoints;
   for (const auto& [index, endpoints] : silent_endpoints) {
     if (manager_index_ < cluster_.etcd_peers.size() &&
         contains_value(endpoints, cluster_.etcd_endpoints[manager_index_]))

@@ -172,7 +172,9 @@ StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& server
                                 const ManagerSettings& settings, TimePoint now) {
   StatusResponse response{.is_healthy = !map.ranges.empty(),
                           .expected_server_count = settings.apply_origin(map.origin).server_count,
-                          .map = map};
+                          .map = map,
+                          .protocol_version = kProtocolVersion,
+                          .release = std::string(get_release_name())};
   for (const ServerRecord& record : map.servers) {
     response.servers.push_back(describe_server(servers.at(record.info.id), settings.failure_timeout, now));
   }
@@ -189,6 +191,9 @@ StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& server
       if (server.is_reachable && map.find_server(full_server) != nullptr &&
           !contains_value(response.full_servers, full_server))
         response.full_servers.push_back(full_server);
+      const uint32_t client_version = server.is_reachable ? thread.heartbeat.min_client_version : 0;
+      if (client_version != 0 && (response.min_client_version == 0 || client_version < response.min_client_version))
+        response.min_client_version = client_version;
     }
     server.fault = progress.describe_fault(view);
     if (server.fault.empty())

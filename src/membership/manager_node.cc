@@ -325,6 +325,7 @@ Status ManagerNode::propose_server_action(const ServerActionRequest& request) {
   const ShareLimits limits = compute_share_limits(get_map(), detector_.get_servers());
   Status status = apply_server_action(decision, request, limits, heard_servers,
                                       list_restored_ranges(get_map(), detector_.get_servers()));
+  if (status.is_ok()) status = check_active_version(decision.map);
   if (!status.is_ok() || decision.map == get_map()) return status;
   publisher_.propose_map(std::move(decision));
   return {StatusCode::kUnavailable, "etcd has not confirmed the new map yet"};

@@ -11,6 +11,7 @@
 #include "membership/range_decision.h"
 #include "membership/ring_decision.h"
 #include "membership/target_chains.h"
+#include "membership/upgrade_decision.h"
 #include "ring/chain_order.h"
 #include "ring/placement.h"
 
@@ -21,7 +22,8 @@ namespace {
 constexpr size_t kMaxFailureReasonBytes = 200;
 constexpr size_t kMaxRemovedServerCount = 256;
 
-std::optional<MapDecision> bootstrap_cluster(const std::vector<ServerInfo>& servers, const ManagerSettings& settings) {
+std::optional<MapDecision> bootstrap_cluster(const ClusterMap& unstarted_map, const std::vector<ServerInfo>& servers,
+                                             const ManagerSettings& settings) {
   std::set<std::string_view> addresses;
   for (const ServerInfo& server : servers) addresses.insert(server.address);
   // Of two incarnations at one address, one is dead and will soon stop being a candidate.
@@ -30,6 +32,7 @@ std::optional<MapDecision> bootstrap_cluster(const std::vector<ServerInfo>& serv
   MapDecision decision{
       create_initial_map(servers, settings.range_count, settings.replica_count, settings.shuffles_tokens)};
   decision.map.durability = settings.durability;
+  decision.map.active_version = choose_active_version(unstarted_map, servers);
   decision.reasons.push_back(fmt::format("created {} ranges with {} replicas on {} servers", settings.range_count,
                                          settings.replica_count, decision.map.ring.size()));
   return decision;
@@ -164,7 +167,7 @@ void prune_servers(ClusterMap& map) {
 
 std::optional<MapDecision> decide_map(const ClusterMap& map, const Observations& observations,
                                       const ManagerSettings& settings) {
-  if (map.ranges.empty()) return bootstrap_cluster(observations.candidates, settings.apply_origin(map.origin));
+  if (map.ranges.empty()) return bootstrap_cluster(map, observations.candidates, settings.apply_origin(map.origin));
   MapDecision decision{map};
   plan_ring_chains(decision.map);
   for (const ServerFailure& failure : observations.failures) apply_failure(decision, failure);

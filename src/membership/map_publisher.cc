@@ -78,6 +78,7 @@ void MapPublisher::advance_recovery(const ServerViews& servers, const ServerThre
 // Invariant: a manager's first map comes from the store. So all managers follow one cluster, even if the servers offer
 // the maps of several after a wipe.
 Status MapPublisher::offer_map(ClusterMap map) {
+  if (Status status = check_active_version(map); !status.is_ok()) return status;
   if (map_.version != kNoMapVersion) return adopt_map(std::move(map));
   if (Status status = validate_successor_map({}, map); !status.is_ok()) return status;
   if (std::tie(map.origin.restore_generation, map.version) >
@@ -89,9 +90,11 @@ Status MapPublisher::offer_map(ClusterMap map) {
 
 Status MapPublisher::adopt_record(const MapRecord& stored) {
   const ClusterMap& map = stored.map;
+  if (Status status = check_active_version(map); !status.is_ok()) return status;
   if (map_.version == kNoMapVersion && map.version == kNoMapVersion) {
     // A restore of 0.2.0 has left a record without a generation.
     map_.origin = map.origin;
+    map_.active_version = map.active_version;
     if (!stored_record_.empty()) map_.origin.restore_generation = std::max<uint64_t>(map.origin.restore_generation, 1);
     return {};
   }
@@ -174,6 +177,9 @@ void MapPublisher::write_successor(MapDecision decision, MapVersion version, con
   if (version != map_.version + 1) map.lineage.clear();
   if (map.lineage.size() >= kLineageLength) map.lineage.erase(map.lineage.begin());
   map.lineage.push_back(transport_.generate_random());
+  // Invariant: a map has no field beyond its active version, although a newer server states some about itself. Older
+  // nodes must be able to read the stored map, and all nodes must see the same one.
+  clear_later_fields(map, map.active_version);
   record_map_ages(map_, map);
   proposal_tag_ = map.lineage.back();
   proposal_version_ = version;

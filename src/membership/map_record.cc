@@ -51,7 +51,7 @@ ClusterMap make_restored_map(const ClusterMap& previous, int64_t unix_time_s) {
   std::vector<ClusterId>& clusters = origin.replaced_clusters;
   if (previous.version != kNoMapVersion) clusters.push_back(previous.cluster_id);
   if (clusters.size() > kMaxReplacedClusterCount) clusters.erase(clusters.begin());
-  return {.origin = origin};
+  return {.origin = origin, .active_version = previous.active_version};
 }
 
 }  // namespace chainps

@@ -198,6 +198,8 @@ const ServerView* ProgressMonitor::find_server_with_same_disk(const ServerView& 
 }
 
 std::string ProgressMonitor::describe_fault(const ServerView& server) const {
+  if (server.info.protocol_version < map_.active_version)
+    return make_old_build_status(map_.active_version, server.info.protocol_version).message;
   const auto progress = heard_servers_.find(server.info.id);
   if (progress == heard_servers_.end()) return {};
   if (std::string reason = slow_servers_.describe_exclusion(server.info.id); !reason.empty()) return reason;

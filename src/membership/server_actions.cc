@@ -6,6 +6,7 @@
 #include "membership/move_budget.h"
 #include "membership/ring_decision.h"
 #include "membership/target_chains.h"
+#include "membership/upgrade_decision.h"
 #include "ring/placement.h"
 
 namespace chainps {
@@ -178,6 +179,7 @@ size_t count_needed_ranges(const ClusterMap& map, ServerId server) {
 
 Status apply_server_action(MapDecision& decision, const ServerActionRequest& request, const ShareLimits& limits,
                            const std::vector<ServerId>& heard_servers, const std::vector<RangeId>& restored_ranges) {
+  if (request.action == ServerAction::kFinalizeUpgrade) return finalize_upgrade(decision, request.protocol_version);
   plan_ring_chains(decision.map);
   std::vector<ServerId> servers = request.servers;
   // The caller repeats its request until the map has the result, and the next map may have deleted the record.

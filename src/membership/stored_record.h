@@ -34,7 +34,8 @@ std::string encode_record(const T& value) {
 }
 
 /// Decodes the result of a ConfigStore operation on `key`. An absent record yields the default value.
-/// Returns `status` if that is kUnavailable, and kDataLoss if the record is unreadable.
+/// Returns `status` if that is kUnavailable, kInvalidArgument if the record needs a later release, and kDataLoss if it
+/// is otherwise unreadable.
 template <class T>
 Status decode_record(std::string_view key, const Status& status, std::string_view record, T& value) {
   if (status.code == StatusCode::kUnavailable) return status;
@@ -48,7 +49,11 @@ Status decode_record(std::string_view key, const Status& status, std::string_vie
                        kStoredFormatVersion);
   }
   auto decoded = decode_value<T>(bytes.subspan(sizeof(version)), version);
-  if (!decoded) return make_status(StatusCode::kDataLoss, "etcd record '{}' is corrupt", key);
+  if (!decoded) {
+    const std::optional<uint32_t> later_version = find_unknown_version<T>(bytes.subspan(sizeof(version)), version);
+    return later_version ? make_old_build_status(*later_version)
+                         : make_status(StatusCode::kDataLoss, "etcd record '{}' is corrupt", key);
+  }
   value = std::move(*decoded);
   return {};
 }

@@ -9,6 +9,7 @@
 
 #include "base/containers.h"
 #include "base/ids.h"
+#include "base/protocol_version.h"
 #include "chainps/status.h"
 #include "ring/arc.h"
 #include "ring/cluster_history.h"
@@ -52,8 +53,16 @@ struct ServerInfo {
   /// Equal for the servers that divide the free space of one file system among themselves. 0 if it is unknown.
   uint64_t file_system_id = 0;
   Durability durability = Durability::kMemory;  // According to its cluster file.
+  uint32_t protocol_version = kBaseProtocolVersion;
+  std::string release;
 
+#ifdef CHAINPS_TEST_HOOKS
+  std::string added_field;  // Stands for a field of the next protocol version, in heartbeats, maps and files.
+
+  static constexpr std::array kEarlierFieldCounts = {9, 10, 12, 16};
+#else
   static constexpr std::array kEarlierFieldCounts = {9, 10, 12};
+#endif
 
   void upgrade_stored_fields(uint32_t format_version) {
     if (format_version <= 3 && directory_id != DiskId{}) durability = Durability::kDisk;
@@ -237,8 +246,15 @@ struct ClusterMap {
   std::vector<ServerId>
       removed_servers;  // The latest that an operator has removed, and that `servers` no longer lists.
   MapAges ages;
+  /// No node stores a field of a later protocol version, or relies on a message of one, so each can be replaced by a
+  /// build of this version. Only `chainps upgrade --finalize` raises it. 0 until a cluster has started.
+  uint32_t active_version = 0;
 
   static constexpr std::array kEarlierFieldCounts = {10, 10, 13};
+
+  void upgrade_stored_fields(uint32_t format_version) {
+    if (format_version <= 3 && version != kNoMapVersion) active_version = kBaseProtocolVersion;
+  }
 
   [[nodiscard]] const ServerRecord* find_server(ServerId server) const;
   [[nodiscard]] ServerRecord* find_server(ServerId server);
@@ -275,5 +291,11 @@ struct ClusterMap {
 
 /// Returns an error unless `next` is well formed, is newer than `current` and does not conflict with it.
 Status validate_successor_map(const ClusterMap& current, const ClusterMap& next);
+
+/// Invariant: no server or manager adopts a map whose active version it lacks, because it would store the map without
+/// the fields that it does not know. A client stores nothing, so it needs no such check.
+inline Status check_active_version(const ClusterMap& map) {
+  return map.active_version > kProtocolVersion ? make_old_build_status(map.active_version) : Status{};
+}
 
 }  // namespace chainps

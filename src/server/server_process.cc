@@ -120,6 +120,13 @@ class ServerProcess::State {
     directory_.emplace(data_directory, options.cluster.durability, info.id);
     info.directory_id = directory_->get_directory_id();
     info.durability = options.cluster.durability;
+    info.protocol_version = kProtocolVersion;
+    info.release = get_release_name();
+#ifdef CHAINPS_TEST_HOOKS
+    static_assert(get_stored_field_count<ServerInfo>(kBaseProtocolVersion) + 1 == boost::pfr::tuple_size_v<ServerInfo>,
+                  "kEarlierFieldCounts must leave only added_field to the next version");
+    info.added_field = "value of the added field";
+#endif
     directory_->get_options().add_predecessors(info);
     capacity_.emplace(options.capacity, options.cluster, *directory_, memory_);
     info.file_system_id = capacity_->get_file_system_id();

@@ -100,6 +100,10 @@ struct StatusResponse {
   CatalogStatus catalog;
   bool needs_checkpoint = false;       // The managers are to take one now, whatever the interval.
   std::vector<ServerId> full_servers;  // Pushes have just been refused because these lack memory.
+  // Of the answering manager.
+  uint32_t protocol_version = 0;
+  std::string release;
+  uint32_t min_client_version = 0;  // The oldest protocol version of a reachable server's client. 0 without clients.
 
   /// What operators are told. Tools that wait for replicas use `is_healthy`, since a full cluster starts and stops too.
   [[nodiscard]] bool is_fully_operational() const { return is_healthy && full_servers.empty(); }
@@ -117,6 +121,7 @@ enum class ServerAction : uint32_t {
   kDrainForRestart,  // The servers keep their tokens for the next processes, unless spares take them over.
   kRemove,           // The servers never return. They leave the ring if it can shrink.
   kStop,             // The servers save their replicas and exit. Repeat it until each has left StopPhase::kRunning.
+  kFinalizeUpgrade,  // All servers begin to use `protocol_version`. The request names none.
 };
 
 struct ServerActionRequest {
@@ -125,6 +130,7 @@ struct ServerActionRequest {
   ServerAction action{};
   std::vector<ServerId> servers;
   bool accepts_data_loss = false;
+  uint32_t protocol_version = 0;
 };
 
 struct ServerActionResponse {

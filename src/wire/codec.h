@@ -7,26 +7,38 @@
 #include <optional>
 #include <span>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "base/hash.h"
+#include "base/protocol_version.h"
 #include "base/time.h"
 #include "wire/frame.h"
 
 // The encoding of everything off the data path. An aggregate is its fields in order, a string or vector has a 32-bit
 // length prefix, an optional has a presence byte, and scalars are little-endian.
 //
-// Files and etcd records use this encoding too, under a format version. A stored aggregate may therefore only gain
-// fields at its end, in a new format version. It then declares how many fields it had in versions 1, 2 and so on:
+// Files and etcd records use this encoding too, under a format version. An aggregate of a released version may only
+// gain fields at its end, in a new version. It then declares how many fields it had in versions 1, 2 and so on:
 //
 //     static constexpr std::array kEarlierFieldCounts = {9};
 //
-// The fields that a stored value lacks keep their default values, unless upgrade_stored_fields() derives them.
+// The fields that a value lacks keep their default values, unless upgrade_stored_fields() derives them.
 // tests/unit/manager/stored_layout_test.cc fails on any other change of a stored layout.
+//
+// The fields of the versions after kBaseProtocolVersion follow the whole value, in one extension for each version:
+//
+//     value     = the fields up to the base version, extension...
+//     extension = 32-bit version, 32-bit size, the fields that the version has added anywhere in the value
+//
+// An extension is omitted if all its fields have their default values. So one encoding of a frame serves peers of all
+// versions, and an older release can read what a newer one stores until the new fields are in use. The reader of a
+// message skips unknown extensions. The reader of a stored value refuses them, because it would lose their content.
 namespace chainps {
 
-/// The format version of the files and etcd records that this build writes. It reads all versions from 1.
-inline constexpr uint32_t kStoredFormatVersion = 4;
+/// The format version of the files and etcd records that this build writes. It reads all versions from 1. A later
+/// protocol version keeps this number, because its fields are extensions.
+inline constexpr uint32_t kStoredFormatVersion = kBaseProtocolVersion;
 
 constexpr bool is_readable_format_version(uint64_t version) { return version >= 1 && version <= kStoredFormatVersion; }
 
@@ -48,9 +60,58 @@ concept Sequence = requires(T value) { value.resize(0); };
 template <class T>
 concept Optional = requires(T value) { value.has_value(); };
 
+/// Returns the latest version that has added a field to T or to a type within it, and at least the base version.
+template <class T>
+consteval uint32_t get_latest_field_version() {
+  if constexpr (Scalar<T>) {
+    return kBaseProtocolVersion;
+  } else if constexpr (Sequence<T> || Optional<T>) {
+    return get_latest_field_version<typename T::value_type>();
+  } else {
+    uint32_t version = kBaseProtocolVersion;
+    while (get_stored_field_count<T>(version) < boost::pfr::tuple_size_v<T>) ++version;
+    return [version]<size_t... kIndexes>(std::index_sequence<kIndexes...>) {
+      return std::max({version, get_latest_field_version<boost::pfr::tuple_element_t<kIndexes, T>>()...});
+    }(std::make_index_sequence<boost::pfr::tuple_size_v<T>>());
+  }
+}
+
+template <class T>
+concept Extended = get_latest_field_version<std::remove_const_t<T>>() > kBaseProtocolVersion;
+
+/// Calls `visitor` with each field in `value` that `version` has added, and with its default value. The earlier
+/// versions' fields determine the sequence of calls.
+template <class T, class Visitor>
+void visit_added_fields(T& value, uint32_t version, const Visitor& visitor) {
+  using Value = std::remove_const_t<T>;
+  if constexpr (!Extended<Value>) {
+    return;
+  } else if constexpr (Sequence<Value>) {
+    for (auto& element : value) visit_added_fields(element, version, visitor);
+  } else if constexpr (Optional<Value>) {
+    if (value) visit_added_fields(*value, version, visitor);
+  } else {
+    static const Value default_value{};
+    boost::pfr::for_each_field(value, [&]<class Index>(auto& field, Index /*field_index*/) {
+      if (Index::value < get_stored_field_count<Value>(version - 1)) return visit_added_fields(field, version, visitor);
+      if constexpr (Index::value >= get_stored_field_count<Value>(kBaseProtocolVersion)) {
+        if (Index::value < get_stored_field_count<Value>(version))
+          visitor(field, boost::pfr::get<Index::value>(default_value));
+      }
+    });
+  }
+}
+
+struct ExtensionHeader {
+  uint32_t version = 0;
+  uint32_t byte_count = 0;
+};
+static_assert(sizeof(ExtensionHeader) >= kFrameAlignment, "a reader tells an extension from padding by its size");
+
 /// With a null `output`, only counts bytes.
 struct Writer {
   std::byte* output = nullptr;
+  uint32_t version = kBaseProtocolVersion;  // write_value() omits the fields of later versions.
   size_t size = 0;
 
   void write_bytes(const void* bytes, size_t byte_count) {
@@ -73,8 +134,31 @@ struct Writer {
       write_value(value.has_value());
       if (value) write_value(*value);
     } else {
-      boost::pfr::for_each_field(value, [this](const auto& field) { this->write_value(field); });
+      boost::pfr::for_each_field(value, [this](const auto& field, size_t field_index) {
+        if (!Extended<T> || field_index < get_stored_field_count<T>(version)) this->write_value(field);
+      });
     }
+  }
+
+  template <class T>
+  void write_value_with_extensions(const T& value) {
+    write_value(value);
+    if constexpr (Extended<T>) {
+      while (++version <= get_latest_field_version<T>()) write_extension(value);
+    }
+  }
+
+  template <class T>
+  void write_extension(const T& value) {
+    Writer counter{.version = version};
+    bool is_needed = false;
+    visit_added_fields(value, version, [&](const auto& field, const auto& default_value) {
+      is_needed = is_needed || field != default_value;
+      counter.write_value(field);
+    });
+    if (!is_needed) return;
+    write_value(ExtensionHeader{version, static_cast<uint32_t>(counter.size)});
+    visit_added_fields(value, version, [this](const auto& field, const auto&) { this->write_value(field); });
   }
 };
 
@@ -82,6 +166,7 @@ struct Reader {
   std::span<const std::byte> input;
   uint32_t format_version = kStoredFormatVersion;
   bool is_valid = true;
+  uint32_t unknown_version = 0;  // Of the last extension that has been skipped.
 
   void read_bytes(void* bytes, size_t byte_count) {
     is_valid = is_valid && byte_count <= input.size();
@@ -125,6 +210,24 @@ struct Reader {
         value.upgrade_stored_fields(format_version);
     }
   }
+
+  /// Returns the bytes of the next extension, whose version becomes `format_version`.
+  std::optional<std::span<const std::byte>> take_extension();
+
+  /// Consumes all input but padding.
+  template <class T>
+  void read_value_with_extensions(T& value) {
+    read_value(value);
+    while (const auto bytes = take_extension()) {
+      if (format_version > get_latest_field_version<T>()) {
+        unknown_version = format_version;
+      } else if constexpr (Extended<T>) {
+        Reader reader{*bytes, format_version};
+        visit_added_fields(value, format_version, [&](auto& field, const auto&) { reader.read_value(field = {}); });
+        is_valid = reader.is_valid && reader.input.empty();
+      }
+    }
+  }
 };
 
 }  // namespace codec_internal
@@ -132,14 +235,14 @@ struct Reader {
 template <class T>
 size_t get_encoded_size(const T& value) {
   codec_internal::Writer writer;
-  writer.write_value(value);
+  writer.write_value_with_extensions(value);
   return writer.size;
 }
 
 /// Writes get_encoded_size(value) bytes.
 template <class T>
 void encode_value(const T& value, std::byte* output) {
-  codec_internal::Writer{output}.write_value(value);
+  codec_internal::Writer{output}.write_value_with_extensions(value);
 }
 
 template <class T>
@@ -149,14 +252,32 @@ uint64_t hash_encoded_value(const T& value, uint64_t seed) {
   return hash_bytes(bytes, seed);
 }
 
-/// Returns nullopt if `bytes` is truncated or has more than frame padding left over. Enum values are not checked.
+/// Gives the fields of the versions after `version` their default values, so that this version can read `value`.
 template <class T>
-std::optional<T> decode_value(std::span<const std::byte> bytes, uint32_t format_version = kStoredFormatVersion) {
+void clear_later_fields(T& value, uint32_t version) {
+  const auto clear_field = [](auto& field, const auto& default_value) { field = default_value; };
+  for (version = std::max(version, kBaseProtocolVersion); version < codec_internal::get_latest_field_version<T>();)
+    codec_internal::visit_added_fields(value, ++version, clear_field);
+}
+
+/// Returns nullopt if `bytes` is truncated or has more than frame padding left over. Enum values are not checked.
+/// A stored value has a `format_version`, and is also refused if it has an unknown extension.
+template <class T>
+std::optional<T> decode_value(std::span<const std::byte> bytes, std::optional<uint32_t> format_version = {}) {
+  codec_internal::Reader reader{bytes, format_version.value_or(kBaseProtocolVersion)};
+  T value{};
+  reader.read_value_with_extensions(value);
+  if (!reader.is_valid || (format_version && reader.unknown_version != 0)) return std::nullopt;
+  return value;
+}
+
+/// Returns the version of the unknown extension because of which decode_value() refuses a stored value, if it has one.
+template <class T>
+std::optional<uint32_t> find_unknown_version(std::span<const std::byte> bytes, uint32_t format_version) {
   codec_internal::Reader reader{bytes, format_version};
   T value{};
-  reader.read_value(value);
-  if (!reader.is_valid || reader.input.size() >= kFrameAlignment) return std::nullopt;
-  return value;
+  reader.read_value_with_extensions(value);
+  return reader.is_valid && reader.unknown_version != 0 ? std::optional(reader.unknown_version) : std::nullopt;
 }
 
 /// Encodes an aggregate that has a static member kType as one frame.
@@ -172,7 +293,7 @@ void log_malformed_frame(const Buffer& frame);
 
 /// Returns nullopt if `frame` has another type, or is malformed, which is logged.
 template <class Message>
-std::optional<Message> decode_message(const Buffer& frame, uint32_t format_version = kStoredFormatVersion) {
+std::optional<Message> decode_message(const Buffer& frame, std::optional<uint32_t> format_version = {}) {
   if (get_frame_type(frame) != Message::kType) return std::nullopt;
   std::optional<Message> message = decode_value<Message>(get_body<FrameHeader>(frame), format_version);
   if (!message) log_malformed_frame(frame);

@@ -224,6 +224,7 @@ struct ServerHeartbeat {
   uint64_t memory_refusal_count = 0;
   /// It counts as received this much later: after the longer interval of a large cluster, or before a stuck thread.
   Duration time_offset{};
+  uint32_t min_client_version = 0;  // The oldest protocol version of the thread's clients. 0 without clients.
 };
 
 /// From a manager to a spare or a joiner: the `allocated_bytes` that it should prepare for. 0 withdraws the hint.

@@ -4,13 +4,13 @@
 #include <cstdint>
 
 #include "base/buffer.h"
+#include "base/protocol_version.h"
 #include "base/units.h"
 
 namespace chainps {
 
 static_assert(std::endian::native == std::endian::little, "frames are little-endian structs");
 
-inline constexpr uint32_t kProtocolVersion = 4;
 /// Only metadata, such as the session records of a range, can make a frame larger than kMaxRequestBytes.
 inline constexpr size_t kMaxFrameBytes = 256 * kMiB;
 inline constexpr size_t kFrameAlignment = 8;

@@ -8,6 +8,7 @@ PATH=$PWD/build/kubernetes/bin:$PATH ./dev test pytest tests/cluster/kubernetes_
 import base64
 import collections
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -155,11 +156,12 @@ def release(tmp_path, monkeypatch, zones):
         kubernetes.build_image_of_files("glibc", list_glibc_files())
         context_directory = tmp_path / "executables"
         context_directory.mkdir()
-        for name in ("chainps", "etcd"):
-            shutil.copy(shutil.which(name), context_directory)
-        for tag in (1, 2):
-            options = ["--build-arg=BASE=localhost/glibc", f"--label=tag={tag}"]
-            kubernetes.build_image(f"chainps:{tag}", ROOT / "deploy" / "Containerfile", context_directory, *options)
+        shutil.copy(shutil.which("etcd"), context_directory)
+        # The hooks build has the next protocol version.
+        for name, executable in (("chainps:1", "chainps"), ("chainps:2", os.environ["CHAINPS_HOOKS_BINARY"])):
+            shutil.copy(shutil.which(executable), context_directory / "chainps")
+            base = "--build-arg=BASE=localhost/glibc"
+            kubernetes.build_image(name, ROOT / "deploy" / "Containerfile", context_directory, base)
         kubernetes.start_nodes()
         kubernetes.run_kubectl("taint", "node", WORKER_NODE, "workers:NoSchedule")
         (tmp_path / "job").mkdir()
@@ -181,6 +183,9 @@ def test_rolling_update_of_everything_and_then_a_crash(release):
     assert not pod_uids & release.list_pod_uids() and release.read_secrets() == secrets
     release.crash_server("chainps-server-1")
     release.wait_until_settled(6)
+    active_version = release.get_status()["active_version"]
+    release.kubernetes.run_kubectl("exec", "chainps-manager-0", "--", "chainps", "upgrade", "--finalize")
+    wait_until(release.get_status, lambda status: status["active_version"] == active_version + 1)
     release.check_training()
 
 

@@ -30,8 +30,8 @@ def wait_for_readiness(*names):
         wait_until(lambda name=name: read_probe(name), lambda text: text == "ready\n")
 
 
-def configure_with_probes(cluster, servers=4):
-    cluster.configure_nodes(servers=servers, ranges=4, thread_count=1)
+def configure_with_probes(cluster, servers=4, init_arguments=()):
+    cluster.configure_nodes(*init_arguments, servers=servers, ranges=4, thread_count=1)
     for name in cluster.servers:
         cluster.node_commands[name].append("--metrics-port=7111")
 

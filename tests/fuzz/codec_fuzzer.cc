@@ -34,6 +34,14 @@ MapUpdate make_delta_update() {
   return {make_map_delta(map, MapVersion{1}), MapVersion{1}};
 }
 
+struct ExtendedMessage {
+  static constexpr FrameType kType = FrameType::kLinkPing;
+  static constexpr std::array kEarlierFieldCounts = {1, 1, 1, 1, 2};
+  std::vector<ServerInfo> servers;
+  std::string name;
+  std::vector<ServerInfo> added_servers;
+};
+
 /// Calls `visitor` with one message of each type.
 template <class Visitor>
 void for_each_example(const Visitor& visitor) {
@@ -53,6 +61,7 @@ void for_each_example(const Visitor& visitor) {
       ThreadSelector{},
       LinkHello{},
       LinkPing{},
+      ExtendedMessage{make_servers(2), "name", make_servers(1)},
       OpenSessionRequest{},
       OpenSessionResponse{.map = make_map(2)},
       TableRequest{.spec = spec},
@@ -78,7 +87,9 @@ void check_round_trip(const Buffer& frame) {
   if (!message) return;
   const Buffer encoded = encode_message(*message);
   const auto decoded = decode_message<Message>(encoded);
-  CHAINPS_CHECK(encoded.size() == frame.size() && decoded.has_value());
+  // Only the extensions that are unknown or have default values may be dropped.
+  const bool has_extension = !decode_message<Message>(frame, kStoredFormatVersion) || codec_internal::Extended<Message>;
+  CHAINPS_CHECK(decoded && (encoded.size() == frame.size() || (has_extension && encoded.size() < frame.size())));
   CHAINPS_CHECK(std::ranges::equal(encode_message(*decoded).get_bytes(), encoded.get_bytes()));
 }
 

@@ -13,6 +13,9 @@ void save_shared_checkpoint(Scenario& scenario) {
     scenario.wait_until("the end of the checkpoint",
                         [&] { return checkpointer.coordinator.get_outcome().has_value(); });
     if (checkpointer.has_succeeded()) return;
+    // An attempt fails at once while a range has no available member, so save_checkpoint() pauses too.
+    ASSERT_EQ(checkpointer.coordinator.get_outcome()->code, StatusCode::kUnavailable);
+    scenario.scheduler.run_for(200ms);
   }
   FAIL() << "10 attempts have failed";
 }

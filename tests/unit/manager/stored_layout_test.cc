@@ -95,7 +95,8 @@ TEST(StoredLayout, ADirectoryIdMeansDiskDurabilityUpToVersion3) {
     std::vector<std::byte> bytes(get_encoded_size(info));
     encode_value(info, bytes.data());
     EXPECT_FALSE(decode_value<ServerInfo>(bytes, 4).value().is_durable());
-    bytes.resize(bytes.size() - sizeof(info.file_system_id) - sizeof(info.durability));
+    bytes.resize(bytes.size() - sizeof(info.file_system_id) - sizeof(info.durability) - sizeof(info.protocol_version) -
+                 get_encoded_size(info.release));
     EXPECT_EQ(decode_value<ServerInfo>(bytes, 3).value().is_durable(), id != DiskId{});
   }
 }

@@ -6,6 +6,7 @@ namespace chainps {
 namespace {
 
 constexpr size_t kVersionOffset = 8;
+constexpr size_t kMinVersionOffset = 12;
 constexpr size_t kEncryptionOffset = 16;
 
 /// Relays one connection, records it, and can corrupt one byte that the connector sends.
@@ -132,10 +133,26 @@ TEST_F(HandshakeTest, ConnectionOpensOnlyToTheExpectedServer) {
   EXPECT_TRUE(server.frames.empty());
 }
 
-TEST_F(HandshakeTest, WrongVersionIsLogged) {
-  proxy.corrupt_offset = kVersionOffset;
+TEST_F(HandshakeTest, PeerOfRelease3IsRefused) {
+  const Socket socket = connect_raw_socket(start_listener(credentials));
+  const std::array<char, 96> hello = {'c', 'h', 'a', 'i', 'n', 'p', 's', '\0', 3};
+  send(socket.get_descriptor(), hello.data(), hello.size(), MSG_NOSIGNAL);
+  wait_for_log(fmt::format("the peer has protocol version 3, expected {} or later", kMinProtocolVersion));
+  EXPECT_TRUE(server.connections.empty());
+}
+
+TEST_F(HandshakeTest, PeerThatRequiresALaterVersionIsRefused) {
+  proxy.corrupt_offset = kMinVersionOffset + 1;
   connect_through_proxy(Encryption::kRemote);
-  wait_for_log(fmt::format("protocol version {}, expected {}", kProtocolVersion ^ 2, kProtocolVersion));
+  wait_for_log(fmt::format("the peer requires protocol version {}, but this chainps has {}",
+                           kMinProtocolVersion + 0x200, kProtocolVersion));
+  EXPECT_TRUE(server.connections.empty());
+}
+
+TEST_F(HandshakeTest, AlteredVersionFailsAuthentication) {
+  proxy.corrupt_offset = kVersionOffset + 1;
+  connect_through_proxy(Encryption::kRemote);
+  EXPECT_EQ(wait_for_close(client), CloseReason::kUnauthenticated);
   EXPECT_TRUE(server.connections.empty());
 }
 
