@@ -1,12 +1,15 @@
 """Read-only models that need no cluster."""
 
+import contextlib
 import os
-from collections.abc import Callable, Iterable, Mapping
+import threading
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, NoReturn, cast
 
 from chainps import _native
 from chainps._arguments import check_type, convert_string
 from chainps._snapshot_session import SnapshotSession, make_write_error
+from chainps._version_lock import VersionLock
 from chainps.client import Client
 from chainps.errors import ArgumentTypeError, InvalidArgumentError, UnsupportedOperationError
 
@@ -24,7 +27,10 @@ def open_checkpoint(directory: str | os.PathLike[str], *, tables: Iterable[str] 
 
 
 def open_export(directory: str | os.PathLike[str], *, tables: Iterable[str] | None = None) -> "Snapshot":
-    """Like `open_checkpoint`, for the output of `chainps export`. The rows keep their dtype in memory."""
+    """Like `open_checkpoint`, for the output of `chainps export`, or the latest version of `chainps publish`.
+
+    The rows keep their dtype in memory.
+    """
     return Snapshot(_native.Snapshot.open_export(*_convert_source(directory, tables)), directory)
 
 
@@ -39,6 +45,10 @@ class Snapshot(Client):
         self._session = SnapshotSession(native)
         super().__init__(lambda _: cast(_native.Client, self._session), location, None, None)
         self.location = os.fsdecode(location)
+        self._version_lock = VersionLock()
+        self._update_lock = threading.Lock()
+        self._job_objects: dict[str, dict[str, Any]] = {}  # By job name, those that follow the versions.
+        self._are_modules_outdated = False
 
     def __reduce__(self) -> NoReturn:
         raise ArgumentTypeError("a Snapshot cannot be pickled or copied: open it in each process, or before a fork")
@@ -48,16 +58,58 @@ class Snapshot(Client):
         """The model has every push that was acknowledged before this time. None for an export of 0.3.0 or earlier."""
         return self._session.get_snapshot().get_unix_time_s() or None
 
+    @property
+    def version(self) -> int:
+        """The number that `chainps publish` has given the current version, and otherwise 0."""
+        return self._session.get_snapshot().get_version()
+
+    def apply_deltas(self) -> int:
+        """Advances to the publisher's latest version, and returns `version`. It does not wait for a new one.
+
+        Other threads may keep pulling. Each pull, and each block of `hold_version`, sees one version, which has only
+        whole pushes. If the files cannot be read, it raises and the version remains.
+        """
+        self._version_lock.check_unheld()
+        with self._update_lock:
+            snapshot = self._session.get_snapshot()
+            update = snapshot.load_update()
+            if update is not None or self._are_modules_outdated:
+                with self._version_lock.exclude_readers():
+                    self._are_modules_outdated = True
+                    if update is not None:
+                        snapshot.apply_update(update)
+                    self._update_modules()
+            if update is not None:
+                update.free_rows()  # Unlike its destructor, this releases the GIL.
+            return self.version
+
+    @contextlib.contextmanager
+    def hold_version(self) -> Iterator[int]:
+        """Yields `version`, and makes `apply_deltas` in another thread wait, as a pass with several pulls needs."""
+        with self._version_lock.hold_as_reader():
+            yield self.version
+
     def load_job_state(self, name: str, objects: Mapping[str, Any]) -> None:
         """Loads the local layers that the job `name` has last saved, which may lack its last `save_interval` batches.
 
         Args:
             name: The `name` of `chainps.torch.resume`, which by default is the `worker_id` of rank 0.
-            objects: Any of the job's `objects`, by their keys. They receive the state of rank 0.
+            objects: Any of the job's `objects`, by their keys. They receive the state of rank 0, now and with each
+                later version.
         """
         if not job_loaders:
             raise UnsupportedOperationError("load_job_state() requires `import chainps.torch`")
-        job_loaders[0](self, convert_string("name", name), objects)
+        with self.hold_version():
+            job_loaders[0](self, name := convert_string("name", name), objects)
+            self._job_objects.setdefault(name, {}).update(objects)
+
+    def _update_modules(self) -> None:
+        for handler in self._rollback_handlers:  # As after a rollback, what was derived from the rows is outdated.
+            handler()
+        self.sync()
+        for name, objects in self._job_objects.items():
+            job_loaders[0](self, name, objects)
+        self._are_modules_outdated = False
 
     def _refuse_call(self, *_: object, **_options: object) -> NoReturn:
         raise make_write_error()

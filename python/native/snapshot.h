@@ -57,9 +57,18 @@ inline void pull_snapshot_rows(
 inline void bind_snapshot(pybind11::module_& module) {
   namespace py = pybind11;
   using WithoutGil = py::call_guard<GilRelease>;
+  py::class_<Snapshot::Update>(module, "SnapshotUpdate")
+      .def("free_rows", [](Snapshot::Update& update) { update.model.tables.clear(); }, WithoutGil());
   py::class_<Snapshot>(module, "Snapshot")
       .def_static("open_checkpoint", &open_snapshot<&Snapshot::open_checkpoint>)
       .def_static("open_export", &open_snapshot<&Snapshot::open_export>)
+      .def("load_update",
+           [](const Snapshot& snapshot) {
+             return run_interruptibly(
+                 [&](const std::stop_token& stop_token) { return snapshot.load_update(stop_token); });
+           })
+      .def("apply_update", &Snapshot::apply_update, WithoutGil())
+      .def("get_version", &Snapshot::get_version, WithoutGil())
       .def("get_unix_time_s", &Snapshot::get_unix_time_s, WithoutGil())
       .def("list_table_names", &Snapshot::list_table_names, WithoutGil())
       .def(

@@ -1,10 +1,12 @@
 #include <fmt/ranges.h>
 
 #include <memory>
+#include <thread>
 
 #include "cli/commands.h"
 #include "cli/options.h"
-#include "safetensors/export.h"
+#include "cli/termination.h"
+#include "serving/publisher.h"
 
 namespace chainps {
 namespace {
@@ -59,6 +61,46 @@ void run_export(const ExportArguments& arguments) {
   print_export_line("Exported " + export_checkpoint(checkpoint, arguments.output, arguments.options).path);
 }
 
+struct PublishArguments {
+  uint32_t interval_s = 60;
+  uint32_t full_interval_s = 3600;
+  uint32_t version_count = 0;
+  PublishOptions options{.export_options = {.report_progress = print_export_line}};
+};
+
+void run_publish(const PublishArguments& arguments, const ClusterArguments& cluster) {
+  const TerminationSignals signals;
+  std::stop_source stop_source;
+  const std::jthread signal_thread([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested() && !signals.try_take_signal()) signals.wait_for_pending_signal(100ms);
+    stop_source.request_stop();
+  });
+  PublishOptions options = arguments.options;
+  options.interval = arguments.interval_s * 1s;
+  options.full_interval = arguments.full_interval_s * 1s;
+  options.version_count = arguments.version_count == 0 ? UINT64_MAX : arguments.version_count;
+  options.timeout = cluster.timeout;
+  options.export_options.stop_token = stop_source.get_token();
+  publish_versions(ClusterFile::read(cluster.cluster_file), options);
+}
+
+void add_publish_command(CLI::App& app) {
+  const auto arguments = std::make_shared<PublishArguments>();
+  CLI::App& command = add_cluster_command(
+      app, "publish", "Keep exporting the model's changes for serving processes",
+      [arguments](const ClusterArguments& cluster) { run_publish(*arguments, cluster); }, kCheckpointTimeout);
+  command.add_option("--output", arguments->options.location, "A new directory, or that of an earlier publisher")
+      ->type_name("DIR|URL")
+      ->required();
+  add_count_option(command, "--interval", arguments->interval_s, 1, UINT32_MAX, "Seconds between versions");
+  add_count_option(command, "--full-interval", arguments->full_interval_s, 1, UINT32_MAX,
+                   "Seconds between full versions");
+  add_count_option(command, "--count", arguments->version_count, 1, UINT32_MAX,
+                   "Exit after this many versions (default: run until a signal)")
+      ->default_str("");
+  add_export_options(command, arguments->options.export_options);
+}
+
 }  // namespace
 
 void add_export_commands(CLI::App& app) {
@@ -72,6 +114,7 @@ void add_export_commands(CLI::App& app) {
       ->required();
   add_export_options(command, arguments->options);
   command.callback([arguments] { run_export(*arguments); });
+  add_publish_command(app);
 }
 
 }  // namespace chainps

@@ -94,21 +94,43 @@ class TableWriter {
   std::vector<TensorWriter> writers_;
 };
 
+class CheckpointRows final : public RowSource {
+ public:
+  explicit CheckpointRows(const CheckpointDirectory& checkpoint) : checkpoint_(checkpoint) {}
+
+  [[nodiscard]] CheckpointId get_parent() const override { return {}; }
+  void scan_range(size_t range_index, const RecordSink& row_sink, const DeletionSink& /*deletion_sink*/) override {
+    read_range(range_index, row_sink);
+  }
+  void read_range(size_t range_index, const RecordSink& sink) override {
+    checkpoint_.open_range(range_index).read_rows(sink);
+  }
+
+ private:
+  const CheckpointDirectory& checkpoint_;
+};
+
 /// Reads each range twice: the first pass counts its rows, which gives it its own part of each tensor to write.
 class Exporter {
  public:
-  Exporter(const CheckpointDirectory& checkpoint, const std::string& output_location, const ExportOptions& options)
-      : checkpoint_(checkpoint), manifest_(checkpoint.get_manifest()), options_(options), files_(output_location) {
+  Exporter(const CheckpointDirectory& checkpoint, RowSource& source, const std::string& output_location,
+           const ExportOptions& options)
+      : checkpoint_(checkpoint),
+        manifest_(checkpoint.get_manifest()),
+        source_(source),
+        options_(options),
+        files_(output_location) {
     for (const TableRecord& table : manifest_.tables) {
       if (!options.selection.contains_table(table.spec)) continue;
       group_indexes_[table.id] = groups_.size();
       groups_.push_back(define_group(table));
     }
     row_indexes_.assign(manifest_.ranges.size(), std::vector<uint64_t>(groups_.size()));
+    deleted_ids_.resize(groups_.size());
   }
 
   ExportSummary run_export() {
-    const ExportOrigin origin{.checkpoint = manifest_.id, .unix_time_s = manifest_.unix_time_s};
+    const ExportOrigin origin{manifest_.id, source_.get_parent(), manifest_.unix_time_s};
     std::ignore = ExportLayout(groups_, origin, options_.max_shard_bytes);  // Refuses bad options before any read.
     ExportSummary summary;
     run_pass("Verified", [this](size_t range_index) { count_rows(range_index); });
@@ -118,8 +140,18 @@ class Exporter {
       if (groups_[index].row_count) groups_[index].row_count = row_count;
       summary.row_count += row_count;
     }
+    for (size_t index = 0; index < deleted_ids_.size() && is_delta(); ++index) {
+      const std::string key = groups_[index].table->spec.name + kDeletedIdsSuffix;
+      groups_.push_back({{{key, "I64", sizeof(int64_t)}}, deleted_ids_[index].size()});
+    }
     const ExportLayout layout(groups_, origin, options_.max_shard_bytes);
     files_.create_files(layout);
+    for (size_t index = 0; index < deleted_ids_.size() && is_delta(); ++index) {
+      std::ranges::sort(deleted_ids_[index]);
+      files_.write_bytes(layout.get_extents(groups_[index].table->spec.name + kDeletedIdsSuffix), 0,
+                         std::as_bytes(std::span(deleted_ids_[index])));
+      summary.deleted_id_count += deleted_ids_[index].size();
+    }
     for (const TensorGroup& group : groups_) {
       if (!group.row_count) write_initial_blocks(layout, group);
       for (const TensorGroup::Column& column : group.columns) {
@@ -132,17 +164,20 @@ class Exporter {
   }
 
  private:
+  [[nodiscard]] bool is_delta() const { return source_.get_parent() != CheckpointId{}; }
+
   /// The values are the last column.
   [[nodiscard]] TensorGroup define_group(const TableRecord& table) const {
     const TableSpec& spec = table.spec;
-    if (is_integer_tensor(spec)) {
+    if (is_integer_tensor(spec) && !is_delta()) {
       return {{{spec.name, "I64", sizeof(int64_t), {spec.tensor_shape.begin(), spec.tensor_shape.end() - 1}}},
               std::nullopt,
               &table};
     }
-    if (!spec.tensor_shape.empty())
+    if (!spec.tensor_shape.empty() && !is_delta())
       return {{{spec.name, "F32", sizeof(float), spec.tensor_shape}}, std::nullopt, &table};
-    const ValueType type = is_system_table(spec.name) ? ValueType::kFloat32 : options_.value_type;
+    const bool is_exact = is_system_table(spec.name) || !spec.tensor_shape.empty();
+    const ValueType type = is_exact ? ValueType::kFloat32 : options_.value_type;
     TensorGroup group{{{spec.name + kIdsSuffix, "I64", sizeof(int64_t)}}, 0, &table};
     if (type == ValueType::kInt8) group.columns.push_back({spec.name + kScalesSuffix, "F32", sizeof(float)});
     group.columns.push_back(
@@ -152,11 +187,10 @@ class Exporter {
 
   void run_pass(std::string_view verb, const std::function<void(size_t range_index)>& process_range) {
     size_t finished_count = 0;
-    std::mutex mutex;
     checkpoint_.process_ranges([&](const auto& take_index) {
       while (const auto range_index = take_index()) {
         process_range(*range_index);
-        const std::scoped_lock lock(mutex);
+        const std::scoped_lock lock(mutex_);
         ++finished_count;
         const auto now = std::chrono::steady_clock::now();
         if (!options_.report_progress || now < report_time_ + 1s) continue;
@@ -166,19 +200,23 @@ class Exporter {
     });
   }
 
-  /// Calls `visitor(group_index, records)` for the selected tables.
-  void read_range(size_t range_index, const std::function<void(size_t, std::span<const std::byte>)>& visitor) const {
-    checkpoint_.open_range(range_index).read_rows([&](const TableRecord& table, std::span<const std::byte> records) {
+  /// Returns a sink that calls `visitor(group_index, records)` for the selected tables.
+  [[nodiscard]] RecordSink select_records(std::function<void(size_t, std::span<const std::byte>)> visitor) const {
+    return [this, visitor = std::move(visitor)](const TableRecord& table, std::span<const std::byte> records) {
       if (options_.stop_token.stop_requested()) throw_error(StatusCode::kCancelled, "the process is stopping");
       if (const auto entry = group_indexes_.find(table.id); entry != group_indexes_.end()) {
         visitor(entry->second, records);
       }
-    });
+    };
   }
 
   void count_rows(size_t range_index) {
-    read_range(range_index, [&](size_t group_index, std::span<const std::byte> records) {
+    const auto count_records = [&](size_t group_index, std::span<const std::byte> records) {
       row_indexes_[range_index][group_index] += records.size() / get_record_bytes(groups_[group_index].table->spec);
+    };
+    source_.scan_range(range_index, select_records(count_records), [this](const TableRecord& table, auto ids) {
+      const std::scoped_lock lock(mutex_);
+      std::ranges::copy(ids, std::back_inserter(deleted_ids_[group_indexes_.at(table.id)]));
     });
   }
 
@@ -198,7 +236,7 @@ class Exporter {
   void write_range(const ExportLayout& layout, size_t range_index) {
     std::optional<TableWriter> writer;
     size_t writer_group_index = 0;
-    read_range(range_index, [&](size_t group_index, std::span<const std::byte> records) {
+    const auto write_records = [&](size_t group_index, std::span<const std::byte> records) {
       if (!writer || writer_group_index != group_index) {
         if (writer) writer->flush_bytes();
         writer.emplace(files_, layout, groups_[writer_group_index = group_index]);
@@ -208,18 +246,22 @@ class Exporter {
       for_each_record(get_record_bytes(spec), records, [&](uint64_t id, std::span<const std::byte> record) {
         writer->write_row(row_index++, id, {reinterpret_cast<const float*>(record.data() + sizeof(id)), spec.dim});
       });
-    });
+    };
+    source_.read_range(range_index, select_records(write_records));
     if (writer) writer->flush_bytes();
   }
 
   const CheckpointDirectory& checkpoint_;
   const Manifest& manifest_;
+  RowSource& source_;
   const ExportOptions& options_;
   ExportFiles files_;
   std::vector<TensorGroup> groups_;
   std::map<TableId, size_t> group_indexes_;
   /// By range and group: at first the number of rows, and in the second pass the index of the next row.
   std::vector<std::vector<uint64_t>> row_indexes_;
+  std::mutex mutex_;                                // Guards the following.
+  std::vector<std::vector<uint64_t>> deleted_ids_;  // By group.
   std::chrono::steady_clock::time_point report_time_ = std::chrono::steady_clock::now();
 };
 
@@ -227,7 +269,13 @@ class Exporter {
 
 ExportSummary export_checkpoint(const CheckpointDirectory& checkpoint, const std::string& output_location,
                                 const ExportOptions& options) {
-  return Exporter(checkpoint, output_location, options).run_export();
+  CheckpointRows rows(checkpoint);
+  return export_rows(checkpoint, rows, output_location, options);
+}
+
+ExportSummary export_rows(const CheckpointDirectory& checkpoint, RowSource& source, const std::string& output_location,
+                          const ExportOptions& options) {
+  return Exporter(checkpoint, source, output_location, options).run_export();
 }
 
 }  // namespace chainps

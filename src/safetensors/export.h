@@ -16,9 +16,23 @@ struct ExportOptions {
   std::stop_token stop_token;
 };
 
+/// Yields the rows that an export writes. Calls for different ranges are concurrent.
+class RowSource {
+ public:
+  virtual ~RowSource() = default;
+
+  /// The checkpoint since which the rows have changed, or 0 if they are all rows.
+  [[nodiscard]] virtual CheckpointId get_parent() const = 0;
+  /// Is called once per range, before read_range(). Only the selected tables of a delta have deletions.
+  virtual void scan_range(size_t range_index, const RecordSink& row_sink, const DeletionSink& deletion_sink) = 0;
+  /// Yields the same rows.
+  virtual void read_range(size_t range_index, const RecordSink& sink) = 0;
+};
+
 struct ExportSummary {
   std::string path;  // Of the only file, or of the index.
   uint64_t row_count = 0;
+  uint64_t deleted_id_count = 0;
   uint64_t byte_count = 0;
 };
 
@@ -26,5 +40,8 @@ struct ExportSummary {
 /// that the result names appears last. Equal arguments give equal bytes. Throws Error.
 ExportSummary export_checkpoint(const CheckpointDirectory& checkpoint, const std::string& output_location,
                                 const ExportOptions& options);
+/// Likewise with the rows of `source`. In a delta, a dense tensor is stored as a table of its changed blocks.
+ExportSummary export_rows(const CheckpointDirectory& checkpoint, RowSource& source, const std::string& output_location,
+                          const ExportOptions& options);
 
 }  // namespace chainps

@@ -14,7 +14,8 @@ namespace chainps {
 /// A sparse table is stored as two tensors, whose keys are its name and these suffixes.
 inline constexpr const char* kIdsSuffix = ".ids";
 inline constexpr const char* kValuesSuffix = ".values";
-inline constexpr const char* kScalesSuffix = ".scales";  // A third tensor, if the values are int8.
+inline constexpr const char* kScalesSuffix = ".scales";           // A third tensor, if the values are int8.
+inline constexpr const char* kDeletedIdsSuffix = ".deleted_ids";  // In a delta.
 inline constexpr const char* kMetadataKey = "__metadata__";
 inline constexpr const char* kModelFileName = "model.safetensors";
 inline constexpr const char* kIndexFileName = "model.safetensors.index.json";

@@ -28,7 +28,14 @@ class TableLoader {
   }
 
   std::unique_ptr<RowMap> load_table(TableId id) {
-    return spec_.tensor_shape.empty() ? load_rows(id) : load_tensor(id);
+    if (reader_.get_header().origin.parent == CheckpointId{}) {
+      return spec_.tensor_shape.empty() ? load_rows(id) : load_tensor(id);
+    }
+    std::unique_ptr<RowMap> table = load_rows(id);
+    std::vector<uint64_t> deleted_ids(count_ids(spec_.name + kDeletedIdsSuffix));
+    reader_.read_ids(spec_.name + kDeletedIdsSuffix, 0, deleted_ids);
+    table->add_deleted_ids(deleted_ids);
+    return table;
   }
 
  private:

@@ -1,21 +1,11 @@
 #pragma once
 
-#include <map>
-#include <memory>
 #include <stop_token>
 
-#include "safetensors/header.h"
 #include "safetensors/table_selection.h"
-#include "serving/row_map.h"
+#include "serving/model.h"
 
 namespace chainps {
-
-/// The values of a checkpoint or an export, in memory.
-struct Model {
-  ExportOrigin origin;
-  std::vector<TableSpec> source_tables;  // Includes those that were not selected.
-  std::map<std::string, std::unique_ptr<RowMap>> tables;
-};
 
 // These read on several threads, and throw Error.
 

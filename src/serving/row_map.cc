@@ -76,4 +76,41 @@ bool RowMap::try_insert_rows(const Batch& batch) {
   return true;
 }
 
+void RowMap::add_deleted_ids(std::span<const uint64_t> ids) {
+  for (const uint64_t id : ids) partitions_[get_partition_index(id)].deleted_ids.insert(id);
+}
+
+void RowMap::reserve_partition(size_t index, const RowMap& delta, bool keeps_deletions) {
+  CHAINPS_CHECK(delta.id_ == id_ && delta.type_ == type_ && delta.slot_bytes_ == slot_bytes_);
+  Partition& partition = partitions_[index];
+  const Partition& changes = delta.partitions_[index];
+  const size_t byte_count = partition.slots.size() + changes.slots.size();
+  if (byte_count > partition.slots.capacity()) partition.slots.reserve(byte_count + partition.slots.size());
+  partition.offsets.reserve(partition.offsets.size() + changes.offsets.size());
+  partition.free_offsets.reserve(partition.free_offsets.size() + changes.deleted_ids.size());
+  if (keeps_deletions) partition.deleted_ids.reserve(partition.deleted_ids.size() + changes.deleted_ids.size());
+}
+
+void RowMap::merge_partition(size_t index, const RowMap& delta, bool keeps_deletions) noexcept {
+  Partition& partition = partitions_[index];
+  const Partition& changes = delta.partitions_[index];
+  for (const uint64_t id : changes.deleted_ids) {
+    if (keeps_deletions) partition.deleted_ids.insert(id);
+    if (const auto entry = partition.offsets.find(id); entry != partition.offsets.end()) {
+      partition.free_offsets.push_back(entry->second);
+      partition.offsets.erase(entry);
+    }
+  }
+  for (const auto& [id, offset] : changes.offsets) {
+    const auto [entry, is_new] = partition.offsets.try_emplace(id, partition.slots.size());
+    if (is_new && partition.free_offsets.empty()) {
+      partition.slots.resize(partition.slots.size() + slot_bytes_);
+    } else if (is_new) {
+      entry->second = partition.free_offsets.back();
+      partition.free_offsets.pop_back();
+    }
+    std::memcpy(&partition.slots[entry->second], &changes.slots[offset], slot_bytes_);
+  }
+}
+
 }  // namespace chainps

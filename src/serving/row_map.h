@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include <array>
 #include <mutex>
@@ -41,12 +42,23 @@ class RowMap {
 
   /// May run concurrently with itself only. Returns false if an id has a row already.
   [[nodiscard]] bool try_insert_rows(const Batch& batch);
+  /// For the table of a delta.
+  void add_deleted_ids(std::span<const uint64_t> ids);
+
+  // These apply one partition of `delta`, which is a later version of this table. Different partitions are independent.
+  /// Changes no row. `keeps_deletions` is for a table that is a delta itself.
+  void reserve_partition(size_t index, const RowMap& delta, bool keeps_deletions);
+  /// Uses the reserved memory. Only a rehash after many erasures allocates, and ends the process if that fails.
+  void merge_partition(size_t index, const RowMap& delta, bool keeps_deletions) noexcept;
+  void set_spec(TableSpec spec) noexcept { spec_ = std::move(spec); }
 
  private:
   struct Partition {
     std::mutex mutex;
     boost::unordered_flat_map<uint64_t, size_t> offsets;  // In `slots`, by id.
     std::vector<std::byte> slots;
+    std::vector<size_t> free_offsets;
+    boost::unordered_flat_set<uint64_t> deleted_ids;  // Of a delta. An id that also has a row was created again.
   };
 
   [[nodiscard]] size_t get_partition_index(uint64_t id) const {

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/containers.h"
+#include "serving/publication.h"
 
 namespace chainps {
 namespace {
@@ -37,19 +38,74 @@ void read_pull(const RowMap& table, const Snapshot::Pull& pull) {
 
 }  // namespace
 
-std::unique_ptr<Snapshot> Snapshot::open_checkpoint(std::string location, TableSelection selection,
+std::unique_ptr<Snapshot> Snapshot::open_checkpoint(const std::string& location, TableSelection selection,
                                                     const std::stop_token& stop_token) {
-  std::unique_ptr<Snapshot> snapshot(new Snapshot(std::move(location), std::move(selection)));
+  std::unique_ptr<Snapshot> snapshot(new Snapshot(location, std::move(selection)));
   snapshot->model_ = load_checkpoint(snapshot->location_, snapshot->selection_, stop_token);
   return snapshot;
 }
 
-std::unique_ptr<Snapshot> Snapshot::open_export(std::string location, TableSelection selection,
+std::unique_ptr<Snapshot> Snapshot::open_export(const std::string& location, TableSelection selection,
                                                 const std::stop_token& stop_token) {
-  std::unique_ptr<Snapshot> snapshot(new Snapshot(std::move(location), std::move(selection)));
-  snapshot->model_ = load_export(snapshot->location_, snapshot->selection_, stop_token);
+  std::unique_ptr<Snapshot> snapshot(new Snapshot(location, std::move(selection)));
+  if (!Publication(snapshot->location_).list_versions().empty()) {
+    if (const auto update = snapshot->load_versions({}, stop_token)) snapshot->apply_update(*update);
+  } else {
+    snapshot->model_ = load_export(snapshot->location_, snapshot->selection_, stop_token);
+  }
+  if (snapshot->model_.is_delta()) {
+    throw_error(StatusCode::kInvalidArgument, "{} is a delta; open the --output of its publisher", location);
+  }
   snapshot->selection_.check_names(snapshot->model_.source_tables, snapshot->location_);
   return snapshot;
+}
+
+std::unique_ptr<Snapshot::Update> Snapshot::load_update(const std::stop_token& stop_token) const {
+  auto lock = lock_for_reading();
+  if (version_ == 0) return nullptr;
+  const CheckpointId checkpoint = model_.origin.checkpoint;
+  lock.unlock();
+  return load_versions(checkpoint, stop_token);
+}
+
+std::unique_ptr<Snapshot::Update> Snapshot::load_versions(CheckpointId checkpoint,
+                                                          const std::stop_token& stop_token) const {
+  const Publication publication(location_);
+  for (std::vector<uint64_t> versions = publication.list_versions();;) {
+    try {
+      std::unique_ptr<Update> update;
+      for (const VersionManifest& manifest : publication.find_path(versions, checkpoint)) {
+        Model model = load_export(publication.get_location(manifest), selection_, stop_token);
+        if (model.origin != manifest.origin) {
+          throw_error(StatusCode::kDataLoss, "{} has the files of another version", publication.get_location(manifest));
+        }
+        if (update) {
+          update->model.apply_delta(model);
+        } else {
+          update = std::make_unique<Update>(Update{.model = std::move(model)});
+        }
+        update->version = manifest.version;
+      }
+      return update;
+    } catch (const Error& error) {
+      // The publisher removes old versions only after it has added a full one.
+      if (error.get_code() != StatusCode::kNotFound) throw;
+      const std::vector<uint64_t> old_versions = std::exchange(versions, publication.list_versions());
+      if (versions.empty() || old_versions.empty() || versions.front() == old_versions.front()) throw;
+    }
+  }
+}
+
+void Snapshot::apply_update(Update& update) {
+  const std::scoped_lock entry_lock(entry_mutex_);
+  const std::scoped_lock lock(mutex_);
+  update.model.is_delta() ? model_.apply_delta(update.model) : std::swap(model_, update.model);
+  version_ = update.version;
+}
+
+uint64_t Snapshot::get_version() const {
+  const auto lock = lock_for_reading();
+  return version_;
 }
 
 int64_t Snapshot::get_unix_time_s() const {
@@ -94,7 +150,10 @@ void Snapshot::pull_rows(std::span<const Pull> pulls) const {
   for (const Pull& pull : pulls) read_pull(get_rows(pull.table_name), pull);
 }
 
-std::shared_lock<std::shared_mutex> Snapshot::lock_for_reading() const { return std::shared_lock(mutex_); }
+std::shared_lock<std::shared_mutex> Snapshot::lock_for_reading() const {
+  const std::scoped_lock entry_lock(entry_mutex_);
+  return std::shared_lock(mutex_);
+}
 
 const RowMap& Snapshot::get_rows(const std::string& name) const {
   if (const auto entry = model_.tables.find(name); entry != model_.tables.end()) return *entry->second;

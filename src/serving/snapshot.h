@@ -16,11 +16,25 @@ class Snapshot {
     std::span<float> output;
   };
 
-  static std::unique_ptr<Snapshot> open_checkpoint(std::string location, TableSelection selection,
+  /// The latest published version, or its changes since that of the snapshot.
+  struct Update {
+    uint64_t version = 0;
+    Model model;
+  };
+
+  static std::unique_ptr<Snapshot> open_checkpoint(const std::string& location, TableSelection selection,
                                                    const std::stop_token& stop_token = {});
-  static std::unique_ptr<Snapshot> open_export(std::string location, TableSelection selection,
+  /// `location` has an export, or the versions of a publisher, of which this loads the latest.
+  static std::unique_ptr<Snapshot> open_export(const std::string& location, TableSelection selection,
                                                const std::stop_token& stop_token = {});
 
+  /// Returns null unless the publisher has another version. Pulls continue meanwhile.
+  [[nodiscard]] std::unique_ptr<Update> load_update(const std::stop_token& stop_token = {}) const;
+  /// Is atomic. `update` is the last result of load_update(), and receives the rows that are no longer needed.
+  void apply_update(Update& update);
+
+  /// 0 unless the snapshot follows a publisher.
+  [[nodiscard]] uint64_t get_version() const;
   [[nodiscard]] int64_t get_unix_time_s() const;
   [[nodiscard]] std::vector<std::string> list_table_names() const;
   [[nodiscard]] TableRecord get_table(const std::string& name) const;
@@ -32,15 +46,18 @@ class Snapshot {
   void pull_rows(std::span<const Pull> pulls) const;
 
  private:
-  Snapshot(std::string location, TableSelection selection)
-      : location_(std::move(location)), selection_(std::move(selection)) {}
+  Snapshot(const std::string& location, TableSelection selection)
+      : location_(resolve_location(location)), selection_(std::move(selection)) {}
 
+  [[nodiscard]] std::unique_ptr<Update> load_versions(CheckpointId checkpoint, const std::stop_token& stop_token) const;
   [[nodiscard]] std::shared_lock<std::shared_mutex> lock_for_reading() const;
   [[nodiscard]] const RowMap& get_rows(const std::string& name) const;
 
   std::string location_;
   TableSelection selection_;
+  mutable std::mutex entry_mutex_;  // A waiting update holds it, so that overlapping pulls cannot starve that.
   mutable std::shared_mutex mutex_;
+  uint64_t version_ = 0;
   Model model_;
 };
 

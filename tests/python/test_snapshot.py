@@ -209,3 +209,12 @@ def test_checkpoint_and_export_of_an_earlier_release_equal_its_restore(directory
             ids = None if table.shape else np.concatenate([table.list_ids(), UNSEEN_IDS])
             for snapshot in snapshots:
                 assert snapshot.get_table(table.name).pull(ids).tobytes() == table.pull(ids).tobytes()
+
+
+def test_local_layers_that_version_0_3_saved_load():
+    with chainps.open_checkpoint(TESTS_DIRECTORY / "python/job_of_version_0_3/checkpoint") as snapshot:
+        embedding = chainps.torch.Embedding(6, 1, client=snapshot, name="item")
+        head = chainps.torch.Dense(torch.nn.Embedding(6, 1), client=snapshot, name="head")
+        model = torch.nn.ModuleList([embedding, head, torch.nn.Embedding(6, 1)])
+        snapshot.load_job_state("trainer-0", {"model": model})
+    assert model[2].weight.flatten().tolist() == [2, 2, 2, 1, 1, 1]  # The save precedes batch 3 of epoch 1.

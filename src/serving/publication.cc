@@ -1,0 +1,103 @@
+#include "serving/publication.h"
+
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+#include <charconv>
+
+namespace chainps {
+namespace {
+
+constexpr std::string_view kVersionPrefix = "version-";
+
+std::string get_manifest_name(uint64_t version) { return fmt::format("{}{:010}.json", kVersionPrefix, version); }
+
+/// Returns the version to which an entry belongs, or 0.
+uint64_t parse_version(std::string_view name) {
+  uint64_t version = 0;
+  if (name.starts_with(kVersionPrefix)) std::from_chars(name.begin() + kVersionPrefix.size(), name.end(), version);
+  return name.starts_with(fmt::format("{}{:010}", kVersionPrefix, version)) ? version : 0;
+}
+
+std::string get_directory_name(const VersionManifest& manifest) {
+  return fmt::format("{}{:010}-{:016x}", kVersionPrefix, manifest.version, to_underlying(manifest.origin.checkpoint));
+}
+
+}  // namespace
+
+bool Publication::is_entry_name(const std::string& name) { return parse_version(name) != 0; }
+
+std::vector<uint64_t> Publication::list_versions() const {
+  std::vector<uint64_t> versions;
+  if (!is_object_location(location_) && std::filesystem::is_regular_file(location_)) return versions;
+  for (const std::string& name : list_location(location_)) {
+    const uint64_t version = parse_version(name);
+    if (version != 0 && name == get_manifest_name(version)) versions.push_back(version);
+  }
+  std::ranges::sort(versions);
+  return versions;
+}
+
+VersionManifest Publication::read_manifest(uint64_t version) const {
+  constexpr size_t kMaxManifestBytes = 4 * kKiB;
+  const RandomAccessFile file(get_manifest_location(version));
+  const Buffer content = file.read_range(0, kMaxManifestBytes);
+  try {
+    const auto fields =
+        nlohmann::json::parse(std::string_view(reinterpret_cast<const char*>(content.data()), content.size()));
+    return {version, {fields.at("checkpoint"), fields.at("parent_checkpoint"), fields.at("unix_time_s")}};
+  } catch (const nlohmann::json::exception& error) {
+    throw_error(StatusCode::kDataLoss, "{} is not a valid manifest: {}", file.get_location(), error.what());
+  }
+}
+
+std::vector<VersionManifest> Publication::find_path(const std::vector<uint64_t>& versions,
+                                                    CheckpointId checkpoint) const {
+  if (versions.empty()) throw_error(StatusCode::kNotFound, "{} has no version", location_);
+  std::vector<VersionManifest> path = {read_manifest(versions.back())};
+  if (path.back().origin.checkpoint == checkpoint) return {};
+  while (!path.back().is_full() && path.back().origin.parent != checkpoint) {
+    const VersionManifest parent = read_manifest(path.back().version - 1);
+    if (parent.origin.checkpoint != path.back().origin.parent) {
+      throw_error(StatusCode::kDataLoss, "version {} of {} is not the parent of the next", parent.version, location_);
+    }
+    path.push_back(parent);
+  }
+  std::ranges::reverse(path);
+  return path;
+}
+
+std::string Publication::get_location(const VersionManifest& manifest) const {
+  return join_location(location_, get_directory_name(manifest));
+}
+
+void Publication::add_version(const VersionManifest& manifest) const {
+  const nlohmann::json fields = {{"version", manifest.version},
+                                 {"is_full", manifest.is_full()},
+                                 {"directory", get_directory_name(manifest)},
+                                 {"checkpoint", manifest.origin.checkpoint},
+                                 {"parent_checkpoint", manifest.origin.parent},
+                                 {"unix_time_s", manifest.origin.unix_time_s}};
+  publish_bytes(get_manifest_location(manifest.version), fields.dump(2) + "\n");
+}
+
+void Publication::remove_versions_before(uint64_t version) const {
+  std::vector<std::string> names = list_location(location_);
+  std::erase_if(names, [&](const std::string& name) { return !is_entry_name(name) || parse_version(name) >= version; });
+  // The manifests go first, so that every listed version is complete.
+  const auto is_file = [](const std::string& name) { return name.find('.') != std::string::npos; };
+  std::ranges::stable_partition(names, is_file);
+  for (const std::string& name : names) {
+    const std::string location = join_location(location_, name);
+    if (!is_file(name)) {
+      for (const std::string& file_name : list_location(location)) remove_location(join_location(location, file_name));
+    }
+    remove_location(location);
+  }
+}
+
+std::string Publication::get_manifest_location(uint64_t version) const {
+  return join_location(location_, get_manifest_name(version));
+}
+
+}  // namespace chainps

@@ -1,0 +1,222 @@
+"""A follower of `chainps publish` has the values of the cluster."""
+
+import json
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import torch
+from harness import TIMEOUT_S, get_error, list_servers, wait_until
+from test_deployment import Deployment
+
+import chainps
+import chainps.torch
+
+IDS = np.arange(2000, dtype=np.uint64) * np.uint64(0x9E3779B97F4A7C15)
+
+
+def start_publisher(cluster, start_process, output, *options):
+    """Returns once it has added a version."""
+    manifests = set(output.glob("*.json"))
+    process = start_process(
+        "chainps", "publish", "--cluster", cluster.file, "--output", output, "--interval=1", *options
+    )
+    wait_until(lambda: set(output.glob("*.json")) - manifests or process.poll() is not None)
+    assert process.poll() is None
+    return process
+
+
+def catch_up(follower):
+    """Returns once `follower` has every push that was acknowledged before the call."""
+    call_time = time.time()
+    wait_until(lambda: follower.apply_deltas() and follower.unix_time_s > call_time)
+
+
+def read_model(client):
+    tables = [table for table in client.list_tables() if not table.name.startswith("chainps.")]
+    return {t.name: t.pull().tobytes() if t.shape else (t.list_ids().tobytes(), t.pull(IDS).tobytes()) for t in tables}
+
+
+def read_manifests(output):
+    return [json.loads(path.read_text()) for path in sorted(output.glob("*.json"))]
+
+
+def build_model(client):
+    options = {"client": client, "optimizer": chainps.Adagrad(lr=0.1)}
+    layers = torch.nn.Sequential(torch.nn.Linear(4, 3), torch.nn.BatchNorm1d(3))
+    embedding = chainps.torch.Embedding(None, 4, name="user", **options)
+    return torch.nn.Sequential(embedding, chainps.torch.Dense(layers, name="shared", **options), torch.nn.Linear(3, 1))
+
+
+def predict(model):
+    with torch.no_grad():
+        return model.eval()(IDS)
+
+
+def test_follower_equals_the_live_model_across_a_crash_a_resize_and_a_rollback(cluster, start_process, tmp_path):
+    cluster.start(spares=1, ranges=3)
+    output, random = tmp_path / "published", np.random.default_rng(1)
+    with chainps.connect(cluster.file, "trainer") as client:
+        model = build_model(client)
+        optimizers = [chainps.torch.Optimizer(model.parameters()), torch.optim.SGD(model[2].parameters(), lr=0.1)]
+        job = chainps.torch.resume(client, {"tower": model[2]})
+
+        def train_epoch(epoch):
+            for batch in job.iterate_batches(list(random.choice(IDS[:1500], (3, 200))), epoch=epoch):
+                model.train().zero_grad()
+                model(batch).square().mean().backward()
+                for optimizer in optimizers:
+                    optimizer.step()
+                model[0].table.delete_rows(random.choice(IDS, 100))
+
+        def check_follower():
+            catch_up(follower)
+            assert torch.equal(predict(served_model), predict(model))
+            assert read_model(follower) == read_model(client)
+
+        train_epoch(0)
+        publisher = start_publisher(cluster, start_process, output, "--job=trainer", "--max-shard-size=20KB")
+        follower, late_follower = chainps.open_export(output), chainps.open_export(output)
+        served_model = build_model(follower)
+        follower.load_job_state("trainer", {"tower": served_model[2]})
+        client.save_checkpoint(tmp_path / "checkpoint")
+        saved_predictions = predict(model)
+        for name in ("dropped", "recreated"):
+            client.create_table(name, 2).assign(IDS[:5], np.ones((5, 2)))
+        train_epoch(1)
+        check_follower()
+        assert not read_manifests(output)[1]["is_full"]
+
+        cluster.control_nodes("kill", "server-0")
+        for name in ("dropped", "recreated"):
+            client.drop_table(name)
+        client.create_table("recreated", 3).assign(IDS[3:9], np.ones((6, 3)))
+        train_epoch(2)
+        check_follower()
+
+        for _ in range(2):
+            cluster.control_nodes("add-server")
+        cluster.wait_for_status(lambda status: len(status["ranges"]) > 3 and len(list_servers(status, "serving")) > 3)
+        train_epoch(3)
+        check_follower()
+        for other_follower in (late_follower, chainps.open_export(output)):
+            other_follower.apply_deltas()
+            assert read_model(other_follower) == read_model(client)
+
+        cluster.run_command("rollback", "--to", tmp_path / "checkpoint")
+        client.accept_rollback()
+        catch_up(follower)
+        assert torch.equal(predict(served_model), saved_predictions)
+        assert read_model(follower) == read_model(client)
+    publisher.terminate()
+    assert publisher.wait(TIMEOUT_S) == 0
+    assert not list(cluster.data_directory.glob("checkpoints/publish-*"))
+
+
+def test_each_version_has_whole_pushes_while_workers_push_and_a_server_fails(cluster, start_process, tmp_path):
+    cluster.start(spares=1)
+    is_finished, push_counts = threading.Event(), [0, 0]
+
+    def push_ones(worker_index):
+        with chainps.connect(cluster.file) as client:
+            updates = {client.get_table(name): (IDS, -np.ones((len(IDS), 1), np.float32)) for name in "ab"}
+            while not is_finished.wait(0.005):
+                client.push(updates)
+                push_counts[worker_index] += 1
+
+    def read_count():
+        with follower.hold_version():
+            (count,) = np.unique([follower.get_table(name).pull(IDS) for name in "ab"])
+        assert len(np.unique(list(follower.pull(dict.fromkeys(follower.list_tables(), IDS)).values()))) == 1
+        return count
+
+    def read_counts():
+        counts = [0]
+        while not is_finished.is_set():
+            counts.append(read_count())
+        assert counts == sorted(counts)
+
+    with chainps.connect(cluster.file) as client:
+        for name in "ab":
+            client.create_table(name, 1, chainps.SGD(lr=1))
+    start_publisher(cluster, start_process, tmp_path / "published", "--full-interval=3")
+    with chainps.open_export(tmp_path / "published") as follower, ThreadPoolExecutor() as executor:
+        tasks = [executor.submit(push_ones, 0), executor.submit(push_ones, 1), executor.submit(read_counts)]
+        try:
+            for round_index in range(4):
+                if round_index == 1:
+                    cluster.control_nodes("kill", "server-0")
+                acknowledged_count = sum(push_counts)
+                catch_up(follower)
+                assert read_count() >= acknowledged_count
+        finally:
+            is_finished.set()
+        for task in tasks:
+            task.result()
+        catch_up(follower)
+        assert read_count() == sum(push_counts) > 0
+        with follower.hold_version(), pytest.raises(chainps.ConflictError, match="inside hold_version"):
+            follower.apply_deltas()
+
+
+def test_deltas_name_deleted_and_expired_ids_and_a_publisher_restarts(cluster, start_process, tmp_path):
+    load_file = pytest.importorskip("safetensors.numpy").load_file
+    cluster.start(ranges=3)
+    output = tmp_path / "published"
+    arguments = ["publish", "--cluster", cluster.file, "--output", output, "--count=1"]
+    assert 'no table "item"' in get_error(*arguments, "--table=item")
+    with chainps.connect(cluster.file) as client:
+        item, expiring = client.create_table("item", 2), client.create_table("expiring", 2)
+        client.assign({item: (IDS, np.ones((len(IDS), 2))), expiring: (IDS[:7], np.ones((7, 2)))})
+        publisher = start_publisher(cluster, start_process, output, "--dtype=float16")
+        assert "another command" in get_error(*arguments)
+        follower, late_follower = chainps.open_export(output), chainps.open_export(output)
+        item.delete_rows(IDS[:3])
+        item.assign(IDS[5:6], [[2, 3]])
+        client.alter_table("expiring", row_policy=chainps.RowPolicy(ttl_s=1))
+        wait_until(lambda: expiring.count_rows() == 0)
+        catch_up(follower)
+        assert read_model(follower) == read_model(client)
+        publisher.kill()
+        publisher.wait()
+
+        directories = [output / manifest["directory"] for manifest in read_manifests(output)[1:]]
+        deltas = [load_file(directory / "model.safetensors") for directory in directories]
+        for name, ids in [("item", IDS[:3]), ("expiring", IDS[:7])]:
+            deleted_ids = np.concatenate([delta[f"{name}.deleted_ids"] for delta in deltas])
+            assert sorted(deleted_ids.view(np.uint64)) == sorted(ids)
+        assert "is a delta" in get_error("import", directories[0], "--cluster", cluster.file)
+        with pytest.raises(chainps.InvalidArgumentError, match="is a delta"):
+            chainps.open_export(directories[0])
+        old_state = late_follower.version, read_model(late_follower)
+        (directories[-1] / "model.safetensors").write_bytes(b"truncated")
+        with pytest.raises(chainps.InvalidArgumentError, match="not a valid safetensors file"):
+            late_follower.apply_deltas()
+        assert (late_follower.version, read_model(late_follower)) == old_state
+
+        for _ in range(2):
+            cluster.run_command("publish", "--output", output, "--count=1")
+        assert [manifest["is_full"] for manifest in read_manifests(output)] == [True, True]
+        assert late_follower.apply_deltas() == len(directories) + 3
+        assert read_model(late_follower) == read_model(client)
+
+
+def test_publisher_gathers_from_the_servers_own_disks(start_process, reserve_ports, tmp_path):
+    deployment = Deployment(tmp_path, start_process, reserve_ports)
+    # Each server has its own working directory, so this path names another "disk" on each.
+    deployment.start_nodes("--checkpoint-dir", "/proc/self/cwd/checkpoints")
+    with chainps.connect(deployment.file) as client:
+        table = client.create_table("item", 2)
+        table.assign(IDS, np.ones((len(IDS), 2)))
+        start_publisher(deployment, start_process, tmp_path / "published")
+        follower = chainps.open_export(tmp_path / "published")
+        for index in range(2):
+            table.push(IDS[index::3], np.ones((667, 2)))
+            table.delete_rows(IDS[index::7])
+            catch_up(follower)
+            assert read_model(follower) == read_model(client)
+            if index == 0:
+                deployment.servers.pop().kill()
+    assert not read_manifests(tmp_path / "published")[1]["is_full"]
