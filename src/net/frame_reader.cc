@@ -7,8 +7,7 @@
 namespace chainps {
 namespace {
 constexpr size_t kMinReadBytes = 32 * kKiB;
-constexpr size_t kMinLargeFrameBytes = 4 * kMinReadBytes;
-}  // namespace
+}
 
 std::span<std::byte> ReceiveArena::prepare_space() {
   if (block_.is_unique()) offset_ = 0;  // Reuses memory that is still in the CPU cache.
@@ -20,9 +19,7 @@ std::span<std::byte> ReceiveArena::prepare_space() {
 }
 
 ReceiveRegions FrameReader::prepare_read() {
-  std::span space = arena_->prepare_space();
-  // Another large frame probably follows, and what the arena receives of it will be copied.
-  if (partial_frame_.size() >= kMinLargeFrameBytes) space = space.first(kMinReadBytes);
+  const std::span space = arena_->prepare_space();
   std::copy_n(partial_header_.begin(), unparsed_bytes_, space.begin());
   return {partial_frame_.get_bytes().last(missing_bytes_), space.subspan(unparsed_bytes_)};
 }
