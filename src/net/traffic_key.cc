@@ -5,6 +5,7 @@
 #include <openssl/evp.h>
 
 #include <algorithm>
+#include <atomic>
 #include <memory>
 #include <string>
 
@@ -32,7 +33,10 @@ struct CipherContext {
   }
 
   std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> context{EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free};
+  uint64_t key_id = 0;  // Of the key that `context` has expanded. Successive records of a connection share it.
 };
+
+std::atomic<uint64_t> last_key_id = 0;
 
 }  // namespace
 
@@ -55,6 +59,7 @@ void TrafficKey::derive_key() {
   expand_label(secret_, "tls13 key", key_);
   expand_label(secret_, "tls13 iv", iv_);
   sequence_number_ = 0;
+  key_id_ = ++last_key_id;
 }
 
 RecordCipher TrafficKey::begin_record(std::span<const std::byte> header) {
@@ -63,10 +68,11 @@ RecordCipher TrafficKey::begin_record(std::span<const std::byte> header) {
     nonce[nonce.size() - 1 - index] ^= static_cast<uint8_t>(sequence_number_ >> (8 * index));
   }
   ++sequence_number_;
-  EVP_CIPHER_CTX* context = get_thread_instance<CipherContext>().context.get();
+  auto& [context, expanded_key_id] = get_thread_instance<CipherContext>();
+  const uint8_t* key = std::exchange(expanded_key_id, key_id_) == key_id_ ? nullptr : key_.data();
   const int encrypts = direction_ == Direction::kSend ? 1 : 0;
-  CHAINPS_CHECK(EVP_CipherInit_ex2(context, nullptr, key_.data(), nonce.data(), encrypts, nullptr) == 1);
-  RecordCipher cipher(context);
+  CHAINPS_CHECK(EVP_CipherInit_ex2(context.get(), nullptr, key, nonce.data(), encrypts, nullptr) == 1);
+  RecordCipher cipher(context.get());
   cipher.transform_bytes(header, nullptr);  // Without an output, the input is additional authenticated data.
   return cipher;
 }

@@ -47,6 +47,7 @@ class TrafficKey {
   void derive_key();
 
   uint64_t sequence_number_ = 0;
+  uint64_t key_id_ = 0;  // Unique in the process.
   std::array<uint8_t, 16> key_{};
   std::array<uint8_t, 12> iv_{};
   Direction direction_;
