@@ -66,6 +66,8 @@ VARIANTS: dict[str, dict[str, object]] = {
     "threads_4": make_tables(rows_per_step=2048) | {"ranges": 64, "server_threads": 4},
     **{f"workers_{count}": {"workers": count, "step_interval_ms": 0.05, "coalesce": True} for count in (1, 8, 48)},
     "workers_1_wide": {"workers": 1, "step_interval_ms": 0.05, "coalesce": True, "ranges": 64, "server_threads": 4},
+    "workers_1_disk": {"workers": 1, "step_interval_ms": 0.05, "coalesce": True, "ranges": 64, "durability": "disk"}
+    | make_tables(dim=16, rows=2**17, rows_per_step=512),
     "spread": OPEN_LOOP_KEYS,
     "aligned": OPEN_LOOP_KEYS | {"phase": "aligned"},
     "server_down": {"faults": [{"at_s": 0, "action": "kill", "target": "head"}]},
