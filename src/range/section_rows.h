@@ -45,12 +45,11 @@ void for_each_section_slice(const TableSet& tables, const Buffer& request, bool 
     if (is_conditional(header.kind)) visit_batch();
     const size_t accessed_bytes =
         header.kind == SectionKind::kRead ? kRecordHeaderBytes + header.dim * sizeof(float) : table->get_record_bytes();
-    const size_t row_bytes = header.get_value_bytes() / section.ids.size();
+    const auto stride = static_cast<uint32_t>(header.get_row_value_bytes());
     for (size_t first_row = 0; first_row < section.ids.size();) {
       const auto ids =
           section.ids.subspan(first_row, std::min(section.ids.size() - first_row, lookup.get_free_count()));
-      lookup.add_run(*table, ids, accessed_bytes,
-                     section.get_value_bytes().subspan(first_row * row_bytes, ids.size() * row_bytes));
+      lookup.add_run(*table, ids, accessed_bytes, {section.get_value_bytes().data() + first_row * stride, stride});
       runs.push_back({section, *table, first_row});
       first_row += ids.size();
       if (lookup.get_free_count() == 0) visit_batch();

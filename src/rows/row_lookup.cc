@@ -11,29 +11,29 @@
 namespace chainps {
 namespace {
 
-/// The hardware prefetcher loads the remainder of a longer record, and of its values.
+/// The hardware prefetcher loads the remainder of a longer record, and longer values.
 constexpr size_t kMaxPrefetchBytes = 1024;
 /// A slice has about this much of records and values. The prefetcher stays one to two slices ahead, which covers the
 /// latency of the memory and fits the level 1 cache.
-constexpr size_t kSliceBytes = 6 * kKiB;
+constexpr size_t kSliceBytes = 8 * kKiB;
 
 /// Is prefetched in place of a missing record, and so stays in the cache.
 alignas(kCacheLineBytes) std::array<std::byte, kMaxPrefetchBytes> placeholder_record;
 
 }  // namespace
 
-void RowLookup::add_run(const RowTable& table, std::span<const uint64_t> ids, size_t accessed_bytes,
-                        std::span<const std::byte> values) {
+void RowLookup::add_run(const RowTable& table, std::span<const uint64_t> ids, size_t accessed_bytes, RowValues values) {
   CHAINPS_CHECK(!ids.empty() && ids.size() <= get_free_count());
   prefetch_bytes(&table, sizeof(table));
   prefetch_bytes(ids.data(), ids.size_bytes());
   // The first values load while the buckets do, which matters if the batch is short.
-  if (count_ == 0 && !values.empty()) prefetch_bytes(values.data(), std::min(values.size(), kSliceBytes));
-  const auto stride = static_cast<uint32_t>(values.size() / ids.size());
+  if (count_ == 0 && values.stride > 0) prefetch_bytes(values.data, std::min(ids.size() * values.stride, kSliceBytes));
   const auto record_bytes = static_cast<uint32_t>(std::min(accessed_bytes, kMaxPrefetchBytes));
-  const uint32_t value_bytes = std::min<uint32_t>(stride, kMaxPrefetchBytes);
-  const size_t slice_row_count = std::min(std::bit_ceil(kSliceBytes / (record_bytes + value_bytes)), kMaxSliceRowCount);
-  prefetch_runs_[run_count_] = {values.data(), static_cast<uint32_t>(ids.size()), stride, record_bytes, value_bytes};
+  const uint32_t value_bytes = values.stride <= kMaxPrefetchBytes ? values.stride : 0;
+  const size_t slice_row_count =
+      std::min(kSliceBytes >> (std::bit_width(record_bytes + value_bytes) - 1), kMaxSliceRowCount);
+  prefetch_runs_[run_count_] = {values.data, static_cast<uint32_t>(ids.size()), values.stride, record_bytes,
+                                value_bytes};
   runs_[run_count_++] = {&table, ids.data(), ids.size(), count_, slice_row_count, table.rows_.get_version()};
   count_ += ids.size();
 }
@@ -68,14 +68,15 @@ void RowLookup::find_candidates(RowPrefetcher& prefetcher) {
   find_home_buckets();
   std::array<Probe, kCapacity> pending;
   size_t pending_count = 0;
+  const size_t initial_prefetch_count = 2 * runs_[0].slice_row_count;
   for (uint16_t run_index = 0; run_index < run_count_; ++run_index) {
     const Run& run = runs_[run_index];
     for (size_t index = run.offset, end = run.offset + run.id_count; index < end; ++index) {
       pending[pending_count] = {static_cast<uint16_t>(index), run_index};
       pending_count += match_bucket(index) ? 1 : 0;
+      if (index < initial_prefetch_count) prefetcher.prefetch_next_row();
     }
   }
-  while (prefetcher.get_row_count() < std::min(count_, 2 * runs_[0].slice_row_count)) prefetcher.prefetch_next_row();
 
   while (pending_count > 0) {
     const std::span probes(pending.data(), std::exchange(pending_count, 0));

@@ -12,6 +12,12 @@
 
 namespace chainps {
 
+/// What a caller reads along with the rows: `stride` bytes for each.
+struct RowValues {
+  const std::byte* data = nullptr;
+  uint32_t stride = 0;
+};
+
 /// Finds the rows of a batch of ids, which may belong to different tables.
 ///
 /// A lookup is a chain of dependent cache misses: the table, its directory, the bucket and the record. Each of the
@@ -24,10 +30,8 @@ class RowLookup {
   static constexpr size_t kMaxSliceRowCount = RowStore::kMaxBatchSize;
 
   [[nodiscard]] size_t get_free_count() const { return run_count_ < kMaxRunCount ? kCapacity - count_ : 0; }
-  /// Adds a run of 1 to get_free_count() ids. The caller will access the first `accessed_bytes` of each record, and an
-  /// equal part of `values` for each id.
-  void add_run(const RowTable& table, std::span<const uint64_t> ids, size_t accessed_bytes,
-               std::span<const std::byte> values = {});
+  /// Adds a run of 1 to get_free_count() ids. The caller will access the first `accessed_bytes` of each record.
+  void add_run(const RowTable& table, std::span<const uint64_t> ids, size_t accessed_bytes, RowValues values = {});
 
   /// Calls `visitor(run_index, first_index, found)` with consecutive slices of each run, and empties the batch.
   /// `found.ids` starts at `first_index` of its run. The visitor may change the tables. A row that it creates

@@ -54,13 +54,18 @@ void RowTable::read_rows(std::span<const uint64_t> ids, float* values) const {
 }
 
 void RowTable::read_found_rows(const FoundRows& found, float* values) const {
-  run_with_constant_dim(spec_.dim, [found, values](size_t dim) {
+  bool has_missing_row = false;
+  run_with_constant_dim(spec_.dim, [found, values, &has_missing_row](size_t dim) {
     for (size_t index = 0; index < found.rows.size(); ++index) {
       if (found.prefetcher != nullptr) found.prefetcher->prefetch_next_row();
-      if (const float* row = found.rows[index]) std::memcpy(values + index * dim, row, dim * sizeof(float));
+      if (const float* row = found.rows[index]) {
+        std::memcpy(values + index * dim, row, dim * sizeof(float));
+      } else {
+        has_missing_row = true;
+      }
     }
   });
-  for (size_t index = 0; index < found.rows.size(); ++index) {
+  for (size_t index = 0; has_missing_row && index < found.rows.size(); ++index) {
     if (found.rows[index] == nullptr) initializer_.fill_values(found.ids[index], values + index * spec_.dim);
   }
 }

@@ -65,9 +65,10 @@ struct SectionHeader {
   /// Optimizers square gradients. Any finite value may be assigned, because steps can produce it too.
   [[nodiscard]] float get_magnitude_limit() const { return has_gradients() ? kMagnitudeLimit : INFINITY; }
   [[nodiscard]] size_t get_value_count() const { return is_read() ? 0 : size_t{row_count} * dim; }
-  [[nodiscard]] size_t get_value_bytes() const {
-    return get_value_count() * (is_bfloat16() ? sizeof(Bfloat16) : sizeof(float));
+  [[nodiscard]] size_t get_row_value_bytes() const {
+    return is_read() ? 0 : dim * (is_bfloat16() ? sizeof(Bfloat16) : sizeof(float));
   }
+  [[nodiscard]] size_t get_value_bytes() const { return row_count * get_row_value_bytes(); }
   [[nodiscard]] size_t get_section_bytes() const {
     return sizeof(SectionHeader) + row_count * sizeof(uint64_t) + round_up(get_value_bytes(), kFrameAlignment);
   }
