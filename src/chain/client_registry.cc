@@ -12,7 +12,12 @@ constexpr size_t kTotalQueueLimitFactor = 8;
 
 void ClientRegistry::add_connection(ConnectionId connection, const ClientHello& hello) {
   connections_[connection] = hello.client;
-  clients_[hello.client].connections.push_back(connection);
+  Client& client = clients_[hello.client];
+  if (client.connections.empty()) {
+    client.protocol_version = transport_.get_protocol_version(connection);
+    ++client_counts_[client.protocol_version];
+  }
+  client.connections.push_back(connection);
   publish_event(hello.client, /*is_connected=*/true);
   record_activity(connection);
   if (!hello.coalesce) transport_.set_send_mode(connection, SendMode::kImmediate);
@@ -38,6 +43,8 @@ void ClientRegistry::disconnect_client(ConnectionId connection) {
 }
 
 void ClientRegistry::erase_client(ClientId client) {
+  const uint32_t version = clients_.at(client).protocol_version;
+  if (--client_counts_.at(version) == 0) client_counts_.erase(version);
   clients_.erase(client);
   reports_.remove_client(client);
   publish_event(client, /*is_connected=*/false);
@@ -174,7 +181,8 @@ Buffer ClientRegistry::build_refusal(const Buffer& request, const Outcome& outco
 
 void ClientRegistry::close_connections() {
   for (const auto& [connection, client] : std::exchange(connections_, {})) transport_.close_connection(connection);
-  for (const auto& [id, client] : std::exchange(clients_, {})) erase_client(id);
+  for (const auto& [id, client] : std::exchange(clients_, {})) publish_event(id, /*is_connected=*/false);
+  client_counts_.clear();
 }
 
 void ClientRegistry::record_report(ConnectionId connection, WorkerReport report) {

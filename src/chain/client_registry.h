@@ -4,6 +4,8 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include <map>
+
 #include "chain/sibling_threads.h"
 #include "chain/worker_reports.h"
 #include "range/outcome.h"
@@ -80,12 +82,17 @@ class ClientRegistry {
   [[nodiscard]] std::vector<ReceivedReport> list_latest_reports() const {
     return reports_.list_latest_reports(transport_.get_time());
   }
+  /// Returns the oldest version that a connected client has negotiated, or 0 without clients.
+  [[nodiscard]] uint32_t get_min_protocol_version() const {
+    return client_counts_.empty() ? 0 : client_counts_.begin()->first;
+  }
   [[nodiscard]] ServedClientCounters get_counters() const { return {clients_.size(), reply_count_, refusal_count_}; }
 
  private:
   struct Client {
     boost::container::small_vector<ConnectionId, 2> connections;
     uint32_t reply_count = 0;
+    uint32_t protocol_version = 0;
     TimePoint last_frame_time;
 
     [[nodiscard]] ConnectionId get_reply_connection() const { return connections[reply_count % connections.size()]; }
@@ -111,6 +118,7 @@ class ClientRegistry {
   uint64_t refusal_count_ = 0;
   WorkerReports reports_;
   boost::unordered_flat_map<ClientId, Client> clients_;
+  std::map<uint32_t, size_t> client_counts_;  // By protocol version. None is 0.
   boost::unordered_flat_map<ClientId, ServerClient> server_clients_;
   boost::unordered_flat_set<ClientId> relayed_clients_;
   boost::unordered_flat_map<ClientId, TimePoint> relay_times_;  // Of unconnected clients' latest requests.

@@ -96,7 +96,8 @@ Manifest decode_manifest_file(Buffer content, std::string_view path) {
   std::optional<Manifest> manifest = reader.read_message<Manifest>();
   const Status status = manifest ? validate_manifest(*manifest) : reader.get_status();
   if (!status.is_ok()) throw_error(status.code, "{}: {}", path, status.message);
-  if (!manifest) throw_error(StatusCode::kDataLoss, "{}: the manifest is truncated or malformed", path);
+  if (!manifest)
+    throw_error(StatusCode::kDataLoss, "{}: the manifest is truncated or malformed, or needs a later release", path);
   return *std::move(manifest);
 }
 

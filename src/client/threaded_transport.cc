@@ -122,6 +122,10 @@ PathStatistics ThreadedTransport::get_path_statistics(ConnectionId id) const {
   return query_owner(id, [id](const EventLoop& loop) { return loop.get_path_statistics(id); });
 }
 
+uint32_t ThreadedTransport::get_protocol_version(ConnectionId id) const {
+  return query_owner(id, [id](const EventLoop& loop) { return loop.get_protocol_version(id); });
+}
+
 ThreadedTransport::Helper* ThreadedTransport::select_helper() {
   const auto count_connections = [this](const std::unique_ptr<Helper>& helper) {
     return std::ranges::count(moved_connections_, helper.get(), [](const auto& entry) { return entry.second.helper; });

@@ -38,6 +38,7 @@ class ThreadedTransport final : public Transport {
   void remove_pending_request() override { loop_.remove_pending_request(); }
   [[nodiscard]] size_t get_queued_bytes(ConnectionId id) const override;
   [[nodiscard]] PathStatistics get_path_statistics(ConnectionId id) const override;
+  [[nodiscard]] uint32_t get_protocol_version(ConnectionId id) const override;
   [[nodiscard]] uint64_t get_transferred_bytes() const override { return loop_.get_transferred_bytes(); }
   [[nodiscard]] TimePoint get_time() const override { return loop_.get_time(); }
   [[nodiscard]] Duration get_wall_time() const override { return loop_.get_wall_time(); }

@@ -1,5 +1,6 @@
 #include "disk/configuration_file.h"
 
+#include "base/error.h"
 #include "base/log.h"
 #include "wire/codec.h"
 #include "wire/record_file.h"
@@ -7,10 +8,21 @@
 namespace chainps {
 namespace {
 
-std::optional<StoredConfiguration> decode_configuration(Buffer content) {
+// Invariant: a server does not start on the directory of a later active version. It would take the files that it
+// cannot read for corrupt ones, and might replace them.
+std::optional<StoredConfiguration> decode_configuration(const std::string& path, Buffer content) {
   RecordReader reader;
   reader.supply_bytes(std::move(content));
-  return reader.read_message<StoredConfiguration>();
+  const std::optional<Buffer> frame = reader.read_frame();
+  if (!frame) return std::nullopt;
+  auto stored = decode_message<StoredConfiguration>(*frame, reader.get_format_version());
+  const uint32_t version =
+      stored ? stored->map.active_version
+             : find_unknown_version<StoredConfiguration>(get_body<FrameHeader>(*frame), reader.get_format_version())
+                   .value_or(0);
+  if (version <= kProtocolVersion) return stored;
+  const Status status = make_old_build_status(version);
+  throw_error(status.code, "{}: {}", path, status.message);
 }
 
 }  // namespace
@@ -22,7 +34,7 @@ StoredConfiguration load_configuration(const DataDirectoryOptions& directory,
   for (const std::string& name : directory.file_names) {
     if (!name.starts_with(kConfigurationPrefix) || name.find('.') != std::string::npos) continue;
     const std::string path = directory.path + "/" + name;
-    std::optional<StoredConfiguration> stored = decode_configuration(read_file(path));
+    std::optional<StoredConfiguration> stored = decode_configuration(path, read_file(path));
     if (!stored) {
       write_warning("ignoring {}: it is corrupt or has another format version", path);
     } else if (newest.map.version == kNoMapVersion) {

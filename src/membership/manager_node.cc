@@ -162,7 +162,8 @@ void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heart
 void ManagerNode::handle_message(ConnectionId connection, MapUpdate& update) {
   if (!publisher_.has_read_store()) return;
   const HistoryRelation relation = compare_cluster(get_map(), update.map.cluster_id, update.map.origin);
-  if (relation == HistoryRelation::kSuccessor && !update.is_delta() && validate_successor_map({}, update.map).is_ok())
+  if (relation == HistoryRelation::kSuccessor && !update.is_delta() && check_active_version(update.map).is_ok() &&
+      validate_successor_map({}, update.map).is_ok())
     successor_map_ = update.map;
   if (relation != HistoryRelation::kSame || update.map.version <= get_map().version) return;
   ClusterMap map;

@@ -40,6 +40,7 @@ class Connection {
   [[nodiscard]] bool is_open() const { return channel_.socket.is_open(); }
   [[nodiscard]] size_t get_queued_bytes() const { return queue_.get_byte_count() + channel_.get_unsent_bytes(); }
   [[nodiscard]] PathStatistics get_path_statistics() const { return channel_.socket.get_path_statistics(); }
+  [[nodiscard]] uint32_t get_protocol_version() const { return channel_.protocol_version; }
   [[nodiscard]] ConnectionHandler& get_handler() const { return *handler_; }
   [[nodiscard]] ConnectionId get_id() const { return id_; }
 

@@ -243,6 +243,11 @@ PathStatistics EventLoop::get_path_statistics(ConnectionId id) const {
   return connection != nullptr && connection->is_open() ? connection->get_path_statistics() : PathStatistics{};
 }
 
+uint32_t EventLoop::get_protocol_version(ConnectionId id) const {
+  const Connection* connection = find_connection(id);
+  return connection != nullptr && connection->is_open() ? connection->get_protocol_version() : 0;
+}
+
 ThreadTimes EventLoop::get_thread_times() const {
   timespec cpu_time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu_time);

@@ -70,6 +70,7 @@ class EventLoop final : public Transport {
   void remove_pending_request() override { reply_polls_.remove_request(get_time()); }
   [[nodiscard]] size_t get_queued_bytes(ConnectionId id) const override;
   [[nodiscard]] PathStatistics get_path_statistics(ConnectionId id) const override;
+  [[nodiscard]] uint32_t get_protocol_version(ConnectionId id) const override;
   [[nodiscard]] ThreadTimes get_thread_times() const override;
   [[nodiscard]] uint64_t get_transferred_bytes() const override;
   [[nodiscard]] TimePoint get_time() const override;

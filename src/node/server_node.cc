@@ -221,6 +221,7 @@ void ServerNode::handle_link_frame(Link& link, Buffer frame) {
 bool ServerNode::replaces_cluster(ClusterId cluster) const { return is_map_inherited_ && cluster != map_.cluster_id; }
 
 Status ServerNode::validate_map(const ClusterMap& map) {
+  if (Status status = check_active_version(map); !status.is_ok()) return status;
   if (map.durability != options_.info.durability) {
     return make_status(StatusCode::kConflict,
                        "the cluster was created with durability '{}', but the cluster file differs",
@@ -391,7 +392,8 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
                                  : std::nullopt,
           .is_stored_map_stale = !has_synced_range_ && context_.is_stored_map_synced(),
           .full_server = context_.memory_refusals.find_full_server(context_.transport.get_time()),
-          .memory_refusal_count = context_.memory_refusals.count};
+          .memory_refusal_count = context_.memory_refusals.count,
+          .min_client_version = clients_.get_min_protocol_version()};
 }
 
 }  // namespace chainps

@@ -36,7 +36,7 @@ enum class CloseReason : uint8_t {
   kOrderly,          // The peer sent FIN on an open connection.
   kRefused,          // The connection attempt was refused.
   kBroken,           // A reset, a timeout, an unreachable host or any other failure.
-  kMalformed,        // A frame had an invalid size, or the peer has another protocol version.
+  kMalformed,        // A frame had an invalid size, or the peer shares no protocol version.
   kUnauthenticated,  // The peer has other credentials.
   kWrongServer,      // The peer is authenticated, but is not Endpoint::server. That server may be alive elsewhere.
 };
@@ -108,6 +108,9 @@ class Transport {
   virtual void end_bulk_transfer() {}
   [[nodiscard]] virtual size_t get_queued_bytes(ConnectionId connection) const = 0;
   [[nodiscard]] virtual PathStatistics get_path_statistics(ConnectionId /*connection*/) const { return {}; }
+  /// Returns the latest protocol version that both ends have, or 0 unless the connection is open. The peer knows no
+  /// frame type or operation of a later version, and ignores later fields.
+  [[nodiscard]] virtual uint32_t get_protocol_version(ConnectionId /*connection*/) const { return kProtocolVersion; }
   [[nodiscard]] virtual ThreadTimes get_thread_times() const { return {}; }
   /// Sent and received on all connections, with incomplete frames.
   [[nodiscard]] virtual uint64_t get_transferred_bytes() const = 0;

@@ -133,6 +133,13 @@ TEST_F(HandshakeTest, ConnectionOpensOnlyToTheExpectedServer) {
   EXPECT_TRUE(server.frames.empty());
 }
 
+TEST_F(HandshakeTest, ConnectionHasTheNegotiatedVersionWhileItIsOpen) {
+  const ConnectionId connection = connect_through_proxy(Encryption::kRemote);
+  EXPECT_EQ(loop.get_protocol_version(connection), 0);
+  run_until([&] { return !client.connections.empty(); });
+  EXPECT_EQ(loop.get_protocol_version(connection), kProtocolVersion);
+}
+
 TEST_F(HandshakeTest, PeerOfRelease3IsRefused) {
   const Socket socket = connect_raw_socket(start_listener(credentials));
   const std::array<char, 96> hello = {'c', 'h', 'a', 'i', 'n', 'p', 's', '\0', 3};
