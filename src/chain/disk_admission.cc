@@ -80,7 +80,7 @@ void DiskAdmission::add_waiting_fragment(Buffer fragment) {
     if (latest_start_time_ - *start_time > kToleratedClockSkew) replies_.report_later_push(header, latest_start_time_);
   }
   const std::pair key(PushKey{header.get_push_start_time().value_or(Duration{}), header.worker, header.sequence},
-                      header.fragment_index);
+                      std::pair(header.fragment_index, header.arc));
   if (const auto position = waiting_fragments_.find(key); position != waiting_fragments_.end()) {
     const Buffer replaced = take_fragment(position);
     const auto& other = get_header<RequestHeader>(replaced);
@@ -167,7 +167,14 @@ void DiskAdmission::adopt_staged_push() {
 DiskAdmission::WaitingFragments::iterator DiskAdmission::select_fragment() {
   const TimePoint now = server_.transport.get_time();
   adopt_staged_push();
-  auto position = waiting_fragments_.lower_bound({current_push_, 0});
+  // Invariant: no push waits for a later one of its own worker, which commits only after it. A gateway or a retry can
+  // let the later one arrive first, and would do so again after a recovery.
+  const PushKey& oldest_push = waiting_fragments_.begin()->first.first;
+  if (oldest_push.worker == current_push_.worker && oldest_push.sequence < current_push_.sequence) {
+    record_probe("push_overtakes_its_successor");
+    current_push_ = oldest_push;
+  }
+  auto position = waiting_fragments_.lower_bound({current_push_, {0, Arc{0, 0}}});
   if (position == waiting_fragments_.end() || position->first.first != current_push_) {
     if (is_current_push_in_flight()) {
       current_push_time_ = now;

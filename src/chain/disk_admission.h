@@ -62,7 +62,8 @@ class DiskAdmission {
     LogIndex last_index{};  // Of its latest fragment.
   };
 
-  using WaitingFragments = std::map<std::pair<PushKey, uint32_t>, Buffer>;  // By push and fragment index.
+  using WaitingFragments =
+      std::map<std::pair<PushKey, std::pair<uint32_t, Arc>>, Buffer>;  // By push, fragment index and arc.
 
   /// That of the disks.
   [[nodiscard]] uint64_t get_limit_bytes() const;

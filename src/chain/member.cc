@@ -60,6 +60,7 @@ Member::Member(const ServerContext& server, const RangeConfig& config, std::uniq
     : server_(server),
       messages_{config.id, config.epoch},
       map_version_(server.map.version),
+      is_sealed_(config.is_sealed),
       syncs_entries_(server.is_durable() || config.is_synced()),
       awaits_stored_map_(!syncs_entries_ && must_await_stored_map(server, config)),
       log_(std::move(log)),
@@ -78,13 +79,24 @@ Member::Member(const ServerContext& server, const RangeConfig& config, std::uniq
 
 ReplicaPhase Member::get_phase() const {
   if (std::ranges::any_of(streams_, &CopyStream::is_broken)) return ReplicaPhase::kStreamBroken;
-  return is_synced_ ? ReplicaPhase::kServing : ReplicaPhase::kSyncing;
+  if (!is_synced_) return ReplicaPhase::kSyncing;
+  const LogIndex last_index = log_->get_last_index();
+  if (is_sealed_ && log_->get_applied_index() == last_index && log_->get_durable_index() == last_index)
+    return ReplicaPhase::kSealed;
+  const LogPersistence* persistence = log_->get_persistence();
+  return persistence != nullptr && persistence->continues_merged_parts() ? ReplicaPhase::kMerging
+                                                                         : ReplicaPhase::kServing;
+}
+
+void Member::report_seal() {
+  if (is_sealed_ && get_phase() == ReplicaPhase::kSealed && !std::exchange(is_seal_reported_, true))
+    server_.report_timer.fire_within(0s);
 }
 
 void Member::handle_tick() {
   if (!is_collected_ && (is_tail() || successor_index_)) finish_collection();
   if (LogPersistence* persistence = log_->get_persistence()) persistence->compact_if_due();
-  if (is_head()) admission_.detect_stall(is_synced_);
+  if (is_head()) admission_.detect_stall(is_admitting());
   admission_.get_disk_admission().handle_tick();
   if (is_synced_) report_push_limit();
   if (is_synced_ && admission_.get_memory_admission().is_report_stale()) send_acknowledgement();
@@ -261,7 +273,7 @@ void Member::offer_log() {
 void Member::finish_sync() {
   is_synced_ = true;
   sync_successor();
-  admission_.submit_held_requests();
+  if (is_admitting()) admission_.submit_held_requests();
 }
 
 void Member::sync_successor() {
@@ -271,7 +283,7 @@ void Member::sync_successor() {
 
 void Member::append_request(Buffer request) {
   // An index names one entry: only the head assigns indexes, and only once it holds the longest log of the chain.
-  CHAINPS_CHECK(is_head() && is_synced_);
+  CHAINPS_CHECK(is_head() && is_admitting());
   auto& header = get_header<RequestHeader>(request);
   if (is_bug_seeded("head_acknowledges_duplicate") && retains_original(*log_, header)) {
     replies_.refuse_request(request, {ReplyCode::kOk});
@@ -290,6 +302,7 @@ void Member::propagate_entries() {
     successor_->send_frame(successor_cache_.encode_entry(log_->stamp_entry(++*successor_index_, messages_.epoch)));
   }
   if (successor_index_ && syncs_entries_) announce_durable_index();
+  report_seal();
 }
 
 LogIndex Member::get_durable_index() const {
@@ -338,6 +351,7 @@ void Member::apply_and_acknowledge() {
   }
   if (has_backlog()) acknowledge_timer_.fire_within(0s);
   send_acknowledgement();
+  report_seal();
 }
 
 void Member::apply_entries(LogIndex index) {

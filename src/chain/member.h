@@ -17,6 +17,8 @@ namespace chainps {
 /// the exchange. After SYNC, entries travel down, the tail applies them once every joiner has echoed them, and the
 /// other members apply them when the tail's acknowledgement arrives.
 ///
+/// In a sealed epoch the head holds all requests, so the log ends at SYNC.
+///
 /// With durability = "disk", and in a synced epoch, a member forwards an entry while it syncs it, and kDurable follows
 /// down the chain. The tail applies only what every member has synced, so the syncs overlap.
 class Member final : public Role {
@@ -24,8 +26,8 @@ class Member final : public Role {
   Member(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog> log);
 
   [[nodiscard]] bool is_head() const { return !predecessor_; }
-  /// Head only. `request` holds at least a RequestHeader, and names this range's arc.
-  void handle_request(Buffer request) { admission_.submit_request(std::move(request), is_synced_); }
+  /// Head only. `request` holds at least a RequestHeader, and is addressed to this range.
+  void handle_request(Buffer request) { admission_.submit_request(std::move(request), is_admitting()); }
   [[nodiscard]] bool are_commits_awaited() const { return admission_.are_commits_awaited(); }
   [[nodiscard]] const DiskAdmission& get_disk_admission() const { return admission_.get_disk_admission(); }
   /// Head only. Asks the gateways to probe the owners of staged fragments that have no connection to this thread.
@@ -47,6 +49,9 @@ class Member final : public Role {
 
  private:
   [[nodiscard]] bool is_tail() const { return !successor_; }
+  [[nodiscard]] bool is_admitting() const { return is_synced_ && !is_sealed_; }
+  /// The merge waits for it, and all workers for the merge.
+  void report_seal();
 
   void handle_predecessor_frame(Buffer frame);
   void handle_successor_frame(Buffer frame);
@@ -72,6 +77,7 @@ class Member final : public Role {
   const ServerContext& server_;
   ChainMessageBuilder messages_;
   MapVersion map_version_;  // Of the first map with this epoch that the thread adopted.
+  bool is_sealed_;
   bool syncs_entries_;
   bool awaits_stored_map_;  // SYNC waits while the stored map relies on synced files.
   std::unique_ptr<RangeLog> log_;
@@ -87,6 +93,7 @@ class Member final : public Role {
 
   bool is_collected_ = false;  // The log includes those of all members downstream.
   bool is_synced_ = false;
+  bool is_seal_reported_ = false;
   std::optional<LogIndex> successor_index_;  // The successor's last entry, once it has offered on this connection.
   LogIndex acknowledged_index_{};            // By the successor.
   LogIndex upstream_durable_index_{};

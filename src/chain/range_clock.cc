@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kTimeEntryInterval = 1s;
 /// Each eviction needs a sweep of the table, so it makes room for this fraction of the limit.
 constexpr uint64_t kEvictionMarginDivisor = 32;
+/// Most ids of a table with min_push_count never get a row, and a counter takes a fraction of a row's memory.
+constexpr double kMaxPushCountersPerRow = 4;
 
 }  // namespace
 
@@ -33,9 +35,10 @@ void RangeClock::handle_tick() {
 void RangeClock::advance_time() {
   if (transport_.get_time() < due_time_ || is_entry_pending()) return;
   due_time_ = transport_.get_time() + kTimeEntryInterval;
-  append_entry({.advances_time = true,
-                .is_creation_suspended = log_.get_state().tables.is_creation_suspended() && !has_free_memory_(),
-                .evictions = choose_evictions()});
+  TimeEntry entry{.advances_time = true,
+                  .is_creation_suspended = log_.get_state().tables.is_creation_suspended() && !has_free_memory_()};
+  add_evictions(entry);
+  append_entry(entry);
 }
 
 void RangeClock::suspend_row_creation() {
@@ -46,21 +49,23 @@ void RangeClock::suspend_row_creation() {
   append_entry({.is_creation_suspended = true});
 }
 
-std::vector<RowEviction> RangeClock::choose_evictions() const {
+void RangeClock::add_evictions(TimeEntry& entry) const {
   const TableSet& tables = log_.get_state().tables;
-  std::vector<RowEviction> evictions;
   for (const TableId table : tables.get_expiring_tables()) {
     const std::optional<uint64_t> max_row_count = tables.get_row_policy(table).max_row_count;
     if (!max_row_count) continue;
     const RowTable& rows = *tables.find_table(table);
     const double share = std::ceil(static_cast<double>(*max_row_count) * arc_.get_share());
+    if (static_cast<double>(rows.get_push_counter_count()) > kMaxPushCountersPerRow * share) {
+      record_probe("push_counters_reset");
+      entry.counter_resets.push_back(table);
+    }
     if (static_cast<double>(rows.get_row_count()) <= share) continue;
     record_probe("rows_evicted");
     const auto row_limit = static_cast<uint64_t>(share);
-    evictions.push_back(
+    entry.evictions.push_back(
         {table, tables.get_version(table), rows.estimate_cutoff(row_limit - row_limit / kEvictionMarginDivisor)});
   }
-  return evictions;
 }
 
 void RangeClock::append_entry(const TimeEntry& entry) {

@@ -8,6 +8,7 @@
 #include "base/test_hooks.h"
 #include "chain/joiner.h"
 #include "chain/rebuild.h"
+#include "range/merge.h"
 
 namespace chainps {
 namespace {
@@ -84,11 +85,40 @@ bool Replica::is_replay_log_useful(const RangeLog& log) const {
          server_.replay_log_bytes <= std::min(server_.limits.replay_log_bytes, free_bytes_per_thread);
 }
 
-std::unique_ptr<Replica> Replica::split_off(const RangeConfig& part) {
-  record_probe("split");
+void Replica::end_arc() {
   release_early_snapshot();
   end_role(/*keeps_log=*/true);
   role_.reset();
+}
+
+bool Replica::is_merged_part(const MergedPart& part) const {
+  const RangeLog* log = get_log();
+  return config_.is_sealed && config_.arc == part.arc && config_.merge_version == part.merge_version &&
+         log != nullptr && log->get_applied_index() == part.last_index && log->get_last_index() == part.last_index;
+}
+
+std::unique_ptr<Replica> Replica::merge_parts(std::span<Replica* const> parts, const RangeConfig& merged) {
+  record_probe("merge");
+  const ServerContext& server = parts.front()->server_;
+  std::vector<LogPart> logs;
+  std::vector<const ReplicaWriter*> writers;
+  for (Replica* part : parts) {
+    part->end_arc();
+    logs.push_back({part->idle_log_.get(), part->config_.arc});
+    if (server.is_durable())
+      writers.push_back(&dynamic_cast<const ReplicaWriter&>(*part->idle_log_->get_persistence()));
+  }
+  std::unique_ptr<RangeLog> log = merge_logs(server.memory, logs);
+  if (server.is_durable())
+    log->set_persistence(std::make_unique<ReplicaWriter>(server.disk, merged.arc, *log, writers));
+  auto replica = std::make_unique<Replica>(server, std::move(log));
+  replica->config_.epoch = parts.front()->config_.epoch;
+  return replica;
+}
+
+std::unique_ptr<Replica> Replica::split_off(const RangeConfig& part) {
+  record_probe("split");
+  end_arc();
   auto replica = std::make_unique<Replica>(
       server_, idle_log_ ? std::make_unique<RangeLog>(*idle_log_, part.id, part.arc) : nullptr);
   if (idle_log_) {

@@ -13,7 +13,7 @@ namespace chainps {
 /// All that a server holds of one range. It carries the data from each epoch's role to the next.
 class Replica {
  public:
-  /// `initial_log` is the replica of a member that has no earlier role: that of a new cluster, or part of a split.
+  /// `initial_log` is the replica of a member that has no earlier role: that of a new cluster, a split or a merge.
   Replica(const ServerContext& server, std::unique_ptr<RangeLog> initial_log)
       : server_(server), idle_log_(std::move(initial_log)) {}
   /// For a server that had no part in the range in `previous_epoch`.
@@ -29,6 +29,10 @@ class Replica {
   void handle_tick();
   /// Ends this replica's role, and returns the replica that is to adopt `part`, a range split off from this one.
   std::unique_ptr<Replica> split_off(const RangeConfig& part);
+  /// Whether this is the sealed replica that the merge has taken `part` for.
+  [[nodiscard]] bool is_merged_part(const MergedPart& part) const;
+  /// Ends the roles of `parts`, the replicas of `merged.merged_parts`, and returns the one that is to adopt `merged`.
+  static std::unique_ptr<Replica> merge_parts(std::span<Replica* const> parts, const RangeConfig& merged);
   /// A head answers RETRY to all that it has not completed, so that the clients look for the new head at once.
   void leave_chain();
   /// Starts the final snapshot of a member that is still serving, unless its replica is on disk anyway. The snapshot
@@ -61,6 +65,8 @@ class Replica {
  private:
   /// With `keeps_log`, the role's replica becomes `idle_log_`.
   void end_role(bool keeps_log);
+  /// Leaves the rows in `idle_log_`, for the replicas of other arcs to take.
+  void end_arc();
   [[nodiscard]] bool may_write_early_snapshot(const RangeConfig& config) const;
   std::unique_ptr<ReplicaWriter> release_early_snapshot();
   void start_epoch(const RangeConfig& config);

@@ -43,7 +43,7 @@ void ChangeScan::write_records_of(const Buffer& fragment) {
       const RingPosition position = get_ring_position(chunk.table, id);
       for (const RecordKind kind : kRecordKinds) {
         const RowStore* store = chunk.rows->find_store(kind);
-        const std::byte* record = store != nullptr ? store->find_record(id) : nullptr;
+        const std::byte* record = store != nullptr ? store->find_rebased_record(id) : nullptr;
         if (record == nullptr || chunk.rows->has_expired(record, position)) continue;
         const bool is_scanned =
             Cursor{chunk.table, kind, position} < cursor_ && read_write_time(record) >= min_write_time_;

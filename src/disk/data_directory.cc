@@ -272,7 +272,7 @@ void DataDirectory::remove_inherited_file(const DataFileName& name) {
   // An older map than those of the earlier processes would not show what their files are needed for.
   CHAINPS_CHECK(map_.find_server(server_) != nullptr);
   for (const RangeConfig& range : map_.ranges) {
-    if (!name.arc.contains(range.arc) || !contains_value(range.list_referenced_servers(), name.server)) continue;
+    if (!range.may_read_file(name.arc) || !contains_value(range.list_referenced_servers(), name.server)) continue;
     // A rebuild may still read the writer's files, so it needs the markers, and a later snapshot in place of the rest.
     CHAINPS_CHECK(!name.is_marker() && holds_snapshot(range.arc));
     // With memory durability, a missing log would pass for an epoch without entries.
@@ -290,7 +290,7 @@ void DataDirectory::remove_obsolete_inherited_files() {
       return server == name.server || (replaced != replaced_writers_.end() && contains_value(replaced->second, server));
     };
     const auto needs_file = [&](const RangeConfig& range) {
-      return name.arc.contains(range.arc) && std::ranges::any_of(range.list_referenced_servers(), is_owner);
+      return range.may_read_file(name.arc) && std::ranges::any_of(range.list_referenced_servers(), is_owner);
     };
     // Managers that have not noticed its end may yet make it a joiner. Only its markers then show that it logged
     // nothing.

@@ -11,7 +11,8 @@
 namespace chainps {
 
 /// Reads the replica that the ReplicaWriter of an earlier process left in the data directory: the newest complete
-/// snapshot, then its continuations.
+/// snapshot, then its continuations. For a merged range without a snapshot, it reads the parts in that way, and merges
+/// them.
 class ReplicaLoader {
  public:
   enum class Mode : uint8_t {
@@ -32,8 +33,11 @@ class ReplicaLoader {
   ReplicaLoader(const DiskContext& disk, const RangeConfig& config, ServerId writer, Mode mode, Callback callback);
 
  private:
+  /// Lists the files of the range, or of one of its merged parts.
+  void select_files(std::optional<size_t> part_index);
   void open_previous_snapshot();
-  void open_next_continuation();
+  void finish_part();
+  void open_continuation(size_t first_file_index);
   void open_file();
   void read_frames();
   void handle_frames(const Status& status, const std::vector<Buffer>& frames);
@@ -42,8 +46,9 @@ class ReplicaLoader {
   void restrict_log(const Arc& arc);
 
   const DiskContext& disk_;
-  RangeId range_;
-  Arc arc_;
+  RangeConfig config_;
+  std::optional<size_t> part_index_;  // In config_.merged_parts.
+  Arc arc_;                           // Of the range, or of that part.
   ServerId writer_;
   Mode mode_;
   Callback callback_;
@@ -53,6 +58,8 @@ class ReplicaLoader {
   std::unique_ptr<RangeLog> log_;
   Arc log_arc_;
   LogPosition position_;
+  std::vector<std::unique_ptr<RangeLog>> part_logs_;
+  LogPosition parts_position_{kMaxEpoch};
   bool is_snapshot_complete_ = false;
 };
 

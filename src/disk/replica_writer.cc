@@ -18,15 +18,24 @@ uint64_t count_live_bytes(const RangeLog& log) {
   return state.tables.get_stored_bytes() + state.sessions.get_staged_bytes() + log.get_retained_bytes();
 }
 
-ReplicaWriter::ReplicaWriter(const DiskContext& disk, const Arc& arc, RangeLog& log, const ReplicaWriter* whole)
-    : disk_(disk), arc_(arc), log_(log), epoch_(whole != nullptr ? whole->epoch_ : kFirstEpoch) {
-  if (whole == nullptr || !whole->get_synced_index()) {
+ReplicaWriter::ReplicaWriter(const DiskContext& disk, const Arc& arc, RangeLog& log,
+                             std::span<const ReplicaWriter* const> sources)
+    : disk_(disk), arc_(arc), log_(log), epoch_(kFirstEpoch) {
+  bool are_sources_durable = !sources.empty();
+  for (const ReplicaWriter* source : sources) {
+    epoch_ = std::max(epoch_, source->epoch_);
+    are_sources_durable = are_sources_durable && source->get_synced_index();
+  }
+  if (!are_sources_durable) {
     start_snapshot();
     return;
   }
-  // The files of the whole hold every applied entry, but perhaps not the retained ones.
-  retired_files_ = whole->retired_files_;
-  if (whole->current_) retired_files_.push_back(whole->current_->get_file());
+  // Their files hold every applied entry, but perhaps not the retained ones.
+  for (const ReplicaWriter* source : sources) {
+    std::ranges::copy(source->retired_files_, std::back_inserter(retired_files_));
+    if (source->current_) retired_files_.push_back(source->current_->get_file());
+  }
+  continues_merged_parts_ = sources.size() > 1;
   retired_index_ = log.get_applied_index();
   current_ = create_writer(DataFileKind::kContinuation);
   append_retained_entries(*current_);
@@ -134,6 +143,7 @@ void ReplicaWriter::handle_current_sync() {
     if (!next_) start_snapshot();
   } else if (current_->get_synced_bytes() >= snapshot_bytes_) {
     const bool releases_files = snapshot_bytes_ > 0 && !std::exchange(retired_files_, {}).empty();
+    if (releases_files) continues_merged_parts_ = false;
     if (current_->get_synced_bytes() >= epoch_bytes_) synced_epoch_ = epoch_;
     if (!releases_files) compact_if_due();  // The observer may still hold one, so that its space seems lost.
     if (observer_) observer_();

@@ -21,12 +21,14 @@ uint64_t count_live_bytes(const RangeLog& log);
 /// newest file whose snapshot is complete holds all entries up to get_durable_index(), and the replica's epoch.
 class ReplicaWriter final : public LogPersistence {
  public:
-  /// Starts a snapshot of `log`. If `log` is a part of a split, `whole` is the writer whose files it continues.
-  ReplicaWriter(const DiskContext& disk, const Arc& arc, RangeLog& log, const ReplicaWriter* whole = nullptr);
+  /// Starts a snapshot of `log`, or continues the files of `sources`: the whole of a split, or the parts of a merge.
+  ReplicaWriter(const DiskContext& disk, const Arc& arc, RangeLog& log,
+                std::span<const ReplicaWriter* const> sources = {});
 
   [[nodiscard]] std::unique_ptr<LogPersistence> split_off(const Arc& arc, RangeLog& part) const override {
-    return std::make_unique<ReplicaWriter>(disk_, arc, part, this);
+    return std::make_unique<ReplicaWriter>(disk_, arc, part, std::array{this});
   }
+  [[nodiscard]] bool continues_merged_parts() const override { return continues_merged_parts_; }
   void append_entry(const Buffer& entry) override;
   void record_epoch(Epoch epoch) override;
   void suspend_writes() override;
@@ -82,6 +84,7 @@ class ReplicaWriter final : public LogPersistence {
 
   std::vector<DataFile> retired_files_;  // Needed until a later snapshot is durable.
   std::optional<LogIndex> retired_index_;
+  bool continues_merged_parts_ = false;
 
   std::unique_ptr<LogWriter> current_;
   uint64_t snapshot_bytes_ = 0;  // The offset at which the snapshot of `current_` ends. 0 for a continuation.

@@ -9,6 +9,7 @@
 #include "base/test_hooks.h"
 #include "membership/former_member_return.h"
 #include "membership/link_faults.h"
+#include "membership/merge_decision.h"
 #include "membership/move_budget.h"
 #include "membership/rebuild_decision.h"
 #include "membership/survey_plan.h"
@@ -47,6 +48,9 @@ constexpr Duration kMaxCopyRetryDelay = 30s;
 
 bool is_out_of_memory(const ReplicaReport& report) { return report.phase == ReplicaPhase::kOutOfMemory; }
 
+/// A member that is only silent is evicted sooner, after which the merge is tried again.
+constexpr int kSealTimeoutFactor = 3;
+
 void delay_next_copy(ServerView& server, TimePoint now) {
   if (now >= server.copy_retry_time) {
     server.copy_retry_delay = std::clamp(2 * server.copy_retry_delay, kMinCopyRetryDelay, kMaxCopyRetryDelay);
@@ -57,7 +61,8 @@ void delay_next_copy(ServerView& server, TimePoint now) {
 bool needs_decision(const ReplicaReport& report) {
   return report.phase == ReplicaPhase::kCaughtUp || report.phase == ReplicaPhase::kStreamBroken ||
          report.phase == ReplicaPhase::kRebuildFailed || report.phase == ReplicaPhase::kSourceCrashed ||
-         report.phase == ReplicaPhase::kAwaitsRemoval || is_out_of_memory(report);
+         report.phase == ReplicaPhase::kAwaitsRemoval || report.phase == ReplicaPhase::kSealed ||
+         is_out_of_memory(report);
 }
 
 bool has_write_error(const ThreadView& thread) { return !thread.heartbeat.write_error.empty(); }
@@ -404,6 +409,8 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
       .is_map_idle = now - map_time_ >= kIdleMapTimeoutFactor * failure_timeout_};
   crashes_.collect_observations(servers_, now, observations);
   const bool is_current = has_current_view(now);
+  observations.merge_reports =
+      collect_merge_reports(map, servers_, is_current && now - map_time_ >= kSealTimeoutFactor * failure_timeout_);
   ServerIndex index(servers_);
   AdmissionCheck admission(map, servers_, get_silence_timeout(), now);
   std::map<ServerId, ServerFailure> witnessed_failures;

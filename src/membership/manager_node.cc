@@ -49,7 +49,7 @@ Duration get_map_interval(const ClusterMap& map) { return std::ssize(map.servers
 bool can_defer_decision(const ClusterMap& map, const Observations& observations) {
   const auto is_available = std::bind_front(&ClusterMap::is_available, &map);
   const auto is_serving = [&](const RangeConfig& range) {
-    return !range.members.empty() && std::ranges::all_of(range.members, is_available) &&
+    return !range.members.empty() && !range.is_sealed && std::ranges::all_of(range.members, is_available) &&
            std::ranges::all_of(range.joiners, is_available);
   };
   const auto is_caught_up = [](const PhaseReport& report) { return report.phase == ReplicaPhase::kCaughtUp; };

@@ -8,6 +8,7 @@
 #include "base/test_hooks.h"
 #include "membership/former_member_return.h"
 #include "membership/map_invariants.h"
+#include "membership/merge_decision.h"
 #include "membership/range_decision.h"
 #include "membership/ring_decision.h"
 #include "membership/target_chains.h"
@@ -179,6 +180,7 @@ std::optional<MapDecision> decide_map(const ClusterMap& map, const Observations&
   restore_failure_domains(decision, observations);
   resize_ring(decision, observations);
   reconfigure_ranges(decision, observations);
+  advance_merges(decision, map, observations);
   prune_servers(decision.map);
   if (decision.map == map) return std::nullopt;
   assert_map_invariants(map, decision.map, observations.reports);

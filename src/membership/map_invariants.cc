@@ -16,7 +16,7 @@ void assert_epoch_names_one_configuration(const RangeConfig& previous, const Ran
   if (next.epoch > previous.epoch) return;
   CHAINPS_CHECK(next.arc == previous.arc && next.rebuild == previous.rebuild);
   CHAINPS_CHECK(next.members == previous.members && next.joiners == previous.joiners);
-  CHAINPS_CHECK(next.is_synced() == previous.is_synced());
+  CHAINPS_CHECK(next.is_synced() == previous.is_synced() && next.is_sealed == previous.is_sealed);
 }
 
 /// Only a member of the previous epoch, or a server that caught up in it, holds every acknowledged push.
@@ -93,7 +93,22 @@ void assert_removals_are_final(const ClusterMap& current, const ClusterMap& next
 /// Copies, former members' replicas, joiner logs and synced files cannot be divided.
 void assert_range_can_split(const ClusterMap& map, const RangeConfig& previous) {
   CHAINPS_CHECK(previous.members.size() == map.replica_count && previous.joiners.empty() &&
-                previous.former_members.empty() && !previous.is_synced());
+                previous.former_members.empty() && !previous.is_synced() && previous.merged_parts.empty());
+}
+
+/// Members get the same replica only if they merge parts whose logs have ended, and that they have applied in full.
+void assert_parts_are_sealed(const ClusterMap& current, const RangeConfig& merged, const PhaseReports& reports) {
+  size_t index = current.find_range_index(merged.arc.first);
+  CHAINPS_CHECK(merged.merged_parts.size() == current.find_range_index(merged.arc.last) + 1 - index);
+  for (const MergedPart& part : merged.merged_parts) {
+    const RangeConfig& previous = current.ranges[index++];
+    assert_range_can_split(current, previous);
+    CHAINPS_CHECK(previous.arc == part.arc && previous.members == merged.members && previous.epoch < merged.epoch);
+    for (const ServerId member : previous.members) {
+      const PhaseReport sealed_report{previous.id, previous.epoch, member, ReplicaPhase::kSealed};
+      CHAINPS_CHECK(reports.contains(sealed_report));
+    }
+  }
 }
 
 }  // namespace
@@ -107,6 +122,7 @@ void assert_map_invariants(const ClusterMap& current, const ClusterMap& next, co
     assert_members_are_complete(previous, range, reports);
     assert_former_members_were_members(previous, range);
     if (range.arc != previous.arc) assert_range_can_split(current, previous);
+    if (!previous.arc.contains(range.arc)) assert_parts_are_sealed(current, range, reports);
     if (range.epoch == previous.epoch) continue;
     if (range.rebuild) {
       assert_rebuild_is_complete(next, range);

@@ -45,6 +45,15 @@ struct IsolatedChain {
 
 using IsolatedRanges = std::map<RangeId, IsolatedChain>;
 
+/// What all members of a range have reported in its current epoch. See merge_decision.h.
+struct MergeReports {
+  std::map<RangeId, LogIndex> sealed_indexes;
+  std::set<RangeId> completed_merges;
+  bool is_seal_overdue = false;
+
+  bool operator==(const MergeReports&) const = default;
+};
+
 /// What one manager has observed and the map does not reflect yet. Constant in a stable cluster.
 struct Observations {
   std::vector<ServerFailure> failures;
@@ -68,6 +77,7 @@ struct Observations {
   MapVersion checkpoint_map_version{};      // In which this cluster's newest saved checkpoint began.
   std::set<ServerId>
       silent_servers;  // Only with `failures`. They may have failed too, so they are the last substitutes.
+  MergeReports merge_reports;
 
   bool operator==(const Observations&) const = default;
 };

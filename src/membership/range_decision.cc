@@ -34,7 +34,10 @@ class RangePlanner {
     auto change = has_members ? plan_serving_epoch(std::move(survivors)) : plan_rebuild_epoch();
     if (!has_members && !change) change = plan_isolated_epoch();
     RangeDecision decision = change.value_or(RangeDecision{current_});
-    if (change) ++decision.range.epoch;
+    if (change) {
+      ++decision.range.epoch;
+      decision.range.is_sealed = false;
+    }
     update_awaited_checkpoint(decision);
     if (change && !decision.range.members.empty()) map_.record_serving_epoch(decision.range);
     prune_repair_state(decision.range);

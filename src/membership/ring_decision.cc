@@ -5,8 +5,9 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "membership/merge_decision.h"
 #include "membership/move_budget.h"
-#include "ring/chain_planner.h"
+#include "ring/merge_planner.h"
 #include "ring/placement.h"
 #include "ring/restart.h"
 
@@ -283,6 +284,7 @@ void resize_ring(MapDecision& decision, const Observations& observations) {
     map.ring.push_back(server);
     decision.reasons.push_back(fmt::format("server {} joins the ring", map.format_names({server})));
   }
+  const size_t ring_size = map.ring.size();
   if (is_plan_outdated && has_servers_for_chain(map)) {
     std::erase_if(map.ring, [&](ServerId server) {
       const ServerState state = map.find_server(server)->state;
@@ -293,14 +295,16 @@ void resize_ring(MapDecision& decision, const Observations& observations) {
     });
   }
   if (!servers.empty() || map.is_balance_pending || is_plan_outdated)
-    rebalance_ring(decision, observations.share_limits);
+    rebalance_ring(decision, observations.share_limits, ring_size - map.ring.size());
 }
 
-void rebalance_ring(MapDecision& decision, const ShareLimits& limits, double domain_fill_fraction) {
+void rebalance_ring(MapDecision& decision, const ShareLimits& limits, size_t removed_server_count,
+                    double domain_fill_fraction) {
   ClusterMap& map = decision.map;
-  const auto can_split = [&](const RangeConfig& range) { return map.is_stable(range) && !range.is_synced(); };
+  const auto can_split = [&](const RangeConfig& range) { return map.can_split(range); };
   const size_t range_count = map.ranges.size();
-  map.is_balance_pending = !plan_chains(map, {limits, domain_fill_fraction, can_split});
+  map.is_balance_pending =
+      !plan_chains_and_merges(map, {limits, domain_fill_fraction, can_split}, removed_server_count);
   if (map.ranges.size() > range_count) {
     decision.reasons.push_back(
         fmt::format("split {} ranges into {} to balance {} servers", range_count, map.ranges.size(), map.ring.size()));
@@ -313,7 +317,7 @@ bool is_settled(const ClusterMap& map) {
              return is_awaited_member(map, range, server);
            });
   };
-  if (map.ranges.empty() || map.is_balance_pending || !list_new_servers(map).empty() ||
+  if (map.ranges.empty() || map.is_balance_pending || has_due_merge(map) || !list_new_servers(map).empty() ||
       !std::ranges::all_of(map.ranges, has_converged))
     return false;
   if (!has_servers_for_chain(map)) return true;

@@ -17,11 +17,12 @@ void restore_failure_domains(MapDecision& decision, const Observations& observat
 /// silent servers, and makes their substitutes permanent. Waits for running copies.
 void resize_ring(MapDecision& decision, const Observations& observations);
 
-/// Revises the planned chains. A split that a copy prevents is left to a later resize_ring().
-void rebalance_ring(MapDecision& decision, const ShareLimits& limits,
+/// Revises the planned chains and, if servers have left the ring, plans merges. A split that a copy prevents is left to
+/// a later resize_ring().
+void rebalance_ring(MapDecision& decision, const ShareLimits& limits, size_t removed_server_count,
                     double domain_fill_fraction = kMaxDomainFillFraction);
 
-/// Returns whether no server waits for its share, no replica is to move, and the shares are even.
+/// Returns whether no server waits for its share, no replica is to move or merge, and the shares are even.
 bool is_settled(const ClusterMap& map);
 
 }  // namespace chainps

@@ -79,7 +79,8 @@ Status shrink_ring(MapDecision& decision, const std::vector<ServerId>& servers, 
     return make_status(StatusCode::kConflict, "the replicas would span {} failure domains instead of {}",
                        count_chain_domains(map), domain_count);
   }
-  if (map.ring.size() < ring_size) rebalance_ring(decision, limits, /*domain_fill_fraction=*/1);
+  if (map.ring.size() < ring_size)
+    rebalance_ring(decision, limits, ring_size - map.ring.size(), /*domain_fill_fraction=*/1);
   if (Status status = check_target_memory(map, limits); !status.is_ok()) return status;
   if (compute_share_with_domains(map, domain_count) >= complete_share - 1e-9) return {};
   return make_status(StatusCode::kResourceExhausted,

@@ -12,11 +12,29 @@ namespace {
 /// Returns the member index with which `server` can be the gateway of `request`.
 std::optional<uint32_t> find_gateway_index(const RequestHeader& request, const RangeConfig& range, ServerId server) {
   const auto index = static_cast<uint32_t>(std::ranges::find(range.members, server) - range.members.begin());
-  if (request.arc != range.arc || index >= range.members.size() || index > GatewayAddress::kMaxMemberIndex) {
+  if (!request.is_addressed_to(range.arc) || index >= range.members.size() || index > GatewayAddress::kMaxMemberIndex) {
     return std::nullopt;
   }
   // A request of a newer epoch could be relayed to a deposed head, and no further map would make its client resend it.
   return request.epoch <= range.epoch ? std::optional(index) : std::nullopt;
+}
+
+/// Returns the replicas of `config.merged_parts`, or none unless `replicas` has them all.
+template <class Replicas>
+std::vector<Replica*> list_merged_parts(const Replicas& replicas, const RangeConfig& config) {
+  std::vector<Replica*> parts;
+  for (const MergedPart& part : config.merged_parts) {
+    const auto is_part = [&](const auto& entry) { return entry.second && entry.second->is_merged_part(part); };
+    const auto found = std::ranges::find_if(replicas, is_part);
+    if (found == replicas.end()) return {};
+    parts.push_back(found->second.get());
+  }
+  return parts;
+}
+
+/// Whether the replica of `previous` holds that of `next`, in the same log.
+bool continues_range(const RangeConfig& previous, const RangeConfig& next) {
+  return previous.arc.contains(next.arc) && previous.merge_version == next.merge_version;
 }
 
 }  // namespace
@@ -33,9 +51,10 @@ Status ReplicaSet::validate_memberships(const ClusterMap& map) const {
     if (!config.has_member(server_.id) || config.get_thread_index(record->info) != server_.thread_index) continue;
     const RangeConfig& current = server_.map.ranges[server_.map.find_range_index(config.arc.first)];
     const Replica* replica = find_replica(current.id);
-    if (replica != nullptr && replica->has_all_rows() && current.arc.contains(config.arc)) continue;
+    if (replica != nullptr && replica->has_all_rows() && continues_range(current, config)) continue;
+    if (!list_merged_parts(replicas_, config).empty()) continue;
     return make_status(StatusCode::kConflict,
-                       "map version {}, which etcd has lost, dropped or split its replica of range {}",
+                       "map version {}, which etcd has lost, dropped, split or merged its replica of range {}",
                        server_.map.version, to_underlying(config.id));
   }
   return {};
@@ -53,7 +72,8 @@ void ReplicaSet::adopt_map(const ClusterMap& previous_map) {
   for (const auto& [id, replica] : previous) {
     if (!replica) continue;
     replica->leave_chain();
-    if (!replicas_.contains(id))
+    const RangeConfig& successor = server_.map.ranges[server_.map.find_range_index(replica->get_config().arc.last)];
+    if (!replicas_.contains(successor.id))
       write_log("range {}: this server drops its data in map {}", to_underlying(id), server_.map.version);
   }
   has_adopted_ranges_ = !server_.map.ranges.empty();
@@ -81,13 +101,17 @@ std::vector<std::unique_ptr<Replica>> ReplicaSet::release_replicas() {
 
 std::unique_ptr<Replica> ReplicaSet::obtain_replica(Replicas& previous, const ClusterMap& previous_map,
                                                     const RangeConfig& config) const {
-  if (const auto found = previous.find(config.id);
-      found != previous.end() && found->second && found->second->get_config().arc == config.arc) {
+  if (const auto found = previous.find(config.id); found != previous.end() && found->second &&
+                                                   found->second->get_config().arc == config.arc &&
+                                                   continues_range(found->second->get_config(), config)) {
     return std::move(found->second);
   }
   for (auto& [id, replica] : previous) {
-    if (!replica || !replica->get_config().arc.contains(config.arc)) continue;
+    if (!replica || !continues_range(replica->get_config(), config)) continue;
     return replica->get_config().arc == config.arc ? std::move(replica) : replica->split_off(config);
+  }
+  if (const std::vector<Replica*> parts = list_merged_parts(previous, config); !parts.empty()) {
+    return Replica::merge_parts(parts, config);
   }
   if (has_adopted_ranges_) {
     return std::make_unique<Replica>(server_,
@@ -133,7 +157,7 @@ void ReplicaSet::route_request(Buffer request) {
   if (const auto gateway = header.get_gateway())
     return route_gateway_request(std::move(request), gateway->thread_index);
   const Replica* replica = find_replica(header.range);
-  if (replica != nullptr && replica->get_head() != nullptr && replica->get_config().arc == header.arc) {
+  if (replica != nullptr && replica->get_head() != nullptr && header.is_addressed_to(replica->get_config().arc)) {
     replica->get_head()->handle_request(std::move(request));
   } else if (is_bug_seeded("pull_straight_to_tail") && header.operation == Operation::kPull && replica != nullptr &&
              replica->get_config().has_member(server_.id)) {

@@ -6,18 +6,19 @@
 
 namespace chainps {
 
-Outcome list_rows(const TableSet& tables, const ListRowsRequest& request) {
+Outcome list_rows(const TableSet& tables, const ListRowsRequest& request, const Arc& arc) {
   if (tables.get_dropped_tables().contains(request.table)) return {ReplyCode::kDroppedTable, request.table};
   const RowTable* table = tables.find_table(request.table);
   if (table == nullptr) return {ReplyCode::kOk, ListRowsReply{}};
 
-  ListRowsReply reply{.row_count = table->get_row_count()};
+  ListRowsReply reply{.row_count = table->find_store(RecordKind::kRow)->count_records(arc)};
   const size_t byte_limit = std::min(request.max_id_count, kMaxListedIdCount) * table->get_record_bytes();
-  const auto chunk =
-      byte_limit > 0 ? RowScan({request.table, request.first_position}).take_chunk(tables, byte_limit) : std::nullopt;
+  RowScan scan({request.table, std::max(request.first_position, arc.first)});
+  const auto chunk = byte_limit > 0 ? scan.take_chunk(tables, byte_limit) : std::nullopt;
   if (chunk && chunk->table == request.table) {
     std::ranges::transform(chunk->get_records(RecordKind::kRow), std::back_inserter(reply.ids), read_record_id);
-    if (chunk->next.table == request.table) reply.next_position = chunk->next.position;
+    std::erase_if(reply.ids, [&](uint64_t id) { return !arc.contains(get_ring_position(request.table, id)); });
+    if (chunk->next <= RowCursor{request.table, arc.last}) reply.next_position = chunk->next.position;
   }
   return {ReplyCode::kOk, std::move(reply)};
 }

@@ -6,7 +6,7 @@
 namespace chainps {
 
 /// Answers kListRows.
-Outcome list_rows(const TableSet& tables, const ListRowsRequest& request);
+Outcome list_rows(const TableSet& tables, const ListRowsRequest& request, const Arc& arc = {});
 /// Answers kListSessions.
 Outcome list_sessions(const SessionTable& sessions, const TableSet& tables, const Arc& arc);
 

@@ -19,6 +19,8 @@ class LogPersistence {
 
   /// Returns the persistence of `part`, the share of this log in `arc`. Its files continue those of this log.
   [[nodiscard]] virtual std::unique_ptr<LogPersistence> split_off(const Arc& arc, RangeLog& part) const = 0;
+  /// Whether it still needs the files of the parts of a merge.
+  [[nodiscard]] virtual bool continues_merged_parts() const { return false; }
   /// The log calls it with each entry that it has appended.
   virtual void append_entry(const Buffer& entry) = 0;
   /// States that the log holds every entry acknowledged before `epoch`, and is a prefix of the log of `epoch`.

@@ -37,7 +37,7 @@ class RangeLog {
   RangeLog(RangeLog& whole, RangeId range, const Arc& arc)
       : state_(whole.state_, range, arc), applied_index_(whole.applied_index_) {
     for (const RetainedEntry& entry : whole.retained_) {
-      Buffer part = restrict_request(entry.frame, range, arc);
+      Buffer part = restrict_entry(entry.frame, range, arc);
       get_header<RequestHeader>(part).client = {};  // The client would take this part's reply for the whole.
       try_append(std::move(part));
     }

@@ -95,7 +95,8 @@ Buffer RangeState::answer_entry(const Buffer& entry, const Outcome& outcome, Ser
     case Operation::kDigest:
       return encode_reply(entry, compute_digest(*this, decode_body<RowCursor>(entry), server));
     case Operation::kListRows:
-      return encode_reply(entry, list_rows(tables, decode_body<ListRowsRequest>(entry)));
+      return encode_reply(entry,
+                          list_rows(tables, decode_body<ListRowsRequest>(entry), get_header<RequestHeader>(entry).arc));
     case Operation::kListSessions:
       return encode_reply(entry, list_sessions(sessions, tables, get_header<RequestHeader>(entry).arc));
     default:

@@ -69,7 +69,7 @@ RowReservation RowReservations::reserve_rows(const Buffer& entry, const std::opt
   const Arc& entry_arc = get_header<RequestHeader>(entry).arc;
   const Arc arc = part.value_or(entry_arc);
   if (!reservation.missing_ids_) {
-    const double fraction = part ? arc.get_share() / entry_arc.get_share() : 1;
+    const double fraction = std::min(arc.get_share() / entry_arc.get_share(), 1.0);
     reservation.estimated_bytes_ = static_cast<size_t>(fraction * static_cast<double>(estimated_bytes));
     memory_.resize_reservation(0, reservation.estimated_bytes_);
     return reservation;

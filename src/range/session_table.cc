@@ -22,10 +22,19 @@ bool needs_staging(const Buffer& fragment, const FragmentFilter& filter) {
   return get_header<RequestHeader>(fragment).is_extra_fragment() || filter.count_own_rows(fragment) > 0;
 }
 
+/// `arcs` are in ring order.
+bool covers_arc(std::span<const Arc> arcs, Arc remaining) {
+  for (const Arc& arc : arcs) {
+    if (arc.contains(remaining)) return true;
+    if (arc.contains(remaining.first)) remaining.first = arc.last + 1;
+  }
+  return false;
+}
+
 }  // namespace
 
 Buffer FragmentFilter::select_rows(const Buffer& fragment) const {
-  return is_shared(fragment) ? restrict_request(fragment, range, *arc) : fragment;
+  return is_shared(fragment) ? restrict_entry(fragment, range, *arc) : fragment;
 }
 
 uint64_t FragmentFilter::count_own_rows(const Buffer& fragment) const {
@@ -87,17 +96,29 @@ bool SessionTable::advance_commit(WorkerId worker, const Commit& commit, size_t 
   return is_complete;
 }
 
-std::optional<Outcome> SessionTable::check_fragment(const Session* session, const RequestHeader& request) {
+// Invariant: a staged fragment stands for all rows in its arc that have its sequence and index. Fragments for the parts
+// of a merged range share those two numbers, and the repeat of one that a split has divided may find only some parts.
+std::vector<Arc> SessionTable::list_staged_arcs(const Session& session, const RequestHeader& request) {
+  std::vector<Arc> arcs;
+  for (const StagedFragment& staged : session.staged) {
+    if (staged.sequence != request.sequence || staged.fragment_index != request.fragment_index) continue;
+    const Arc arc = is_bug_seeded("duplicate_ignores_arc") ? Arc{} : get_header<RequestHeader>(staged.frame).arc;
+    if (arc.overlaps(request.arc)) arcs.push_back(arc);
+  }
+  std::ranges::sort(arcs);
+  return arcs;
+}
+
+std::optional<Outcome> SessionTable::check_fragment(const Session* session, const RequestHeader& request,
+                                                    std::vector<Arc>& staged_arcs) {
   if (session == nullptr) return Outcome{ReplyCode::kNoSession};
   const SessionRecord& record = session->record;
   if (!record.is_open || record.ballot != request.ballot) {
     record_probe("fenced_worker");
     if (!is_bug_seeded("no_ballot_check")) return Outcome{ReplyCode::kStaleBallot, record.ballot};
   }
-  const auto is_original = [&](const StagedFragment& staged) {
-    return staged.sequence == request.sequence && staged.fragment_index == request.fragment_index;
-  };
-  if (request.sequence <= record.commit.sequence || std::ranges::any_of(session->staged, is_original)) {
+  if (!is_bug_seeded("no_duplicate_check")) staged_arcs = list_staged_arcs(*session, request);
+  if (request.sequence <= record.commit.sequence || covers_arc(staged_arcs, request.arc)) {
     record_probe("duplicate_fragment");
     if (!is_bug_seeded("no_duplicate_check")) return Outcome{};
   }
@@ -110,7 +131,8 @@ Outcome SessionTable::apply_merged_fragments(const Buffer& entry) {
   const auto is_acceptable = [this](const Buffer& fragment) {
     const auto& request = get_header<RequestHeader>(fragment);
     advance_commit(request.worker, request.commit, kMaxExtraFragmentsPerEntry);
-    return !check_fragment(find_session(request.worker), request);
+    std::vector<Arc> staged_arcs;
+    return !check_fragment(find_session(request.worker), request, staged_arcs) && staged_arcs.empty();
   };
   if (!std::ranges::all_of(fragments, is_acceptable) || !tables_.check_sections(entry).is_ok()) {
     record_probe("merged_entry_refused");
@@ -124,13 +146,20 @@ Outcome SessionTable::apply_merged_fragments(const Buffer& entry) {
   return {};
 }
 
-Outcome SessionTable::stage_fragment(const Buffer& fragment, RowReservation reservation) {
-  const auto& request = get_header<RequestHeader>(fragment);
-  if (request.is_merged()) return apply_merged_fragments(fragment);
+Outcome SessionTable::stage_fragment(const Buffer& entry, RowReservation reservation) {
+  const auto& request = get_header<RequestHeader>(entry);
+  if (request.is_merged()) return apply_merged_fragments(entry);
   Session* session = find_session(request.worker);
-  if (std::optional<Outcome> outcome = check_fragment(session, request)) return *std::move(outcome);
-  if (Outcome outcome = tables_.check_sections(fragment); !outcome.is_ok()) return outcome;
+  std::vector<Arc> staged_arcs;
+  if (std::optional<Outcome> outcome = check_fragment(session, request, staged_arcs)) return *std::move(outcome);
+  if (Outcome outcome = tables_.check_sections(entry); !outcome.is_ok()) return outcome;
 
+  Buffer remainder;
+  if (!staged_arcs.empty()) {
+    record_probe("fragment_partly_staged");
+    remainder = remove_rows_in_arcs(entry, staged_arcs);
+  }
+  const Buffer& fragment = staged_arcs.empty() ? entry : remainder;
   if (is_applied_on_arrival(fragment)) {
     tables_.apply_fragment(fragment);
     reservation.release_rows(/*are_created=*/true);

@@ -40,7 +40,7 @@ struct FragmentFilter {
   std::optional<Arc> arc;  // Set in a part of a split.
 
   [[nodiscard]] bool is_shared(const Buffer& fragment) const {
-    return arc && get_header<RequestHeader>(fragment).arc != *arc;
+    return arc && !arc->contains(get_header<RequestHeader>(fragment).arc);
   }
   [[nodiscard]] Buffer select_rows(const Buffer& fragment) const;
   [[nodiscard]] uint64_t count_own_rows(const Buffer& fragment) const;
@@ -58,7 +58,7 @@ class SessionTable {
   /// Applies the worker's fragments up to `commit`, of which at most `max_extra_fragment_count` with a nonzero
   /// fragment_index. Returns false if committed fragments remain staged; the next call continues with them.
   bool advance_commit(WorkerId worker, const Commit& commit, size_t max_extra_fragment_count = SIZE_MAX);
-  Outcome stage_fragment(const Buffer& fragment, RowReservation reservation);
+  Outcome stage_fragment(const Buffer& entry, RowReservation reservation);
   Outcome fence_session(const RequestHeader& request, OwnerNumber owner);
   Outcome resolve_session(const RequestHeader& request);
   Outcome close_session(const RequestHeader& request);
@@ -120,8 +120,11 @@ class SessionTable {
   };
 
   Session* find_session(WorkerId worker);
+  /// Returns the arcs in which `session` has staged rows of the fragment, in ring order.
+  static std::vector<Arc> list_staged_arcs(const Session& session, const RequestHeader& request);
   /// Returns the outcome of a fragment that is refused or is a duplicate, and nullopt for one that may be staged.
-  static std::optional<Outcome> check_fragment(const Session* session, const RequestHeader& request);
+  static std::optional<Outcome> check_fragment(const Session* session, const RequestHeader& request,
+                                               std::vector<Arc>& staged_arcs);
   /// Returns the refusal of a FENCE for a worker without a record, or nullopt if it may create one.
   std::optional<Outcome> check_new_session(const RequestHeader& request, OwnerNumber owner);
   Outcome apply_merged_fragments(const Buffer& entry);

@@ -152,6 +152,16 @@ void TableSet::take_rows(TableSet& source, const Arc& arc) {
   }
 }
 
+void TableSet::append_rows(TableSet& part, const Arc& arc) {
+  for (const auto& [id, part_table] : part.tables_) {
+    RowTable& source = *part_table;
+    RowTable* rows = find_table(id);
+    if (rows == nullptr) continue;  // Another part has applied its drop.
+    part.change_table(source, [&] { change_table(*rows, [&] { rows->append_records(source, arc); }); });
+    if (rows->needs_sweep()) unswept_tables_.insert(id);
+  }
+}
+
 RowTable* TableSet::find_table(TableId table) const {
   const auto found = table_index_.find(table);
   return found == table_index_.end() ? nullptr : found->second;
@@ -254,6 +264,12 @@ void TableSet::apply_time_entry(const TimeEntry& entry) {
   }
   for (const auto& [table, version, cutoff] : entry.evictions) {
     if (version == get_version(table)) raise_cutoff(table, cutoff, ExpiryCause::kMaxRowCount);
+  }
+  for (const TableId table : entry.counter_resets) {
+    RowTable* rows = find_table(table);
+    if (rows == nullptr) continue;
+    change_table(*rows, [rows] { rows->reset_push_counters(); });
+    changes_.clear();
   }
 }
 

@@ -39,6 +39,9 @@ class TableSet {
   /// The part of `whole` in `arc`. It takes those rows from `whole`.
   TableSet(TableSet& whole, const Arc& arc);
 
+  /// Takes the rows of `part`, whose `arc` follows those of the earlier calls. See RowTable::append_records().
+  void append_rows(TableSet& part, const Arc& arc);
+
   /// Creates the table unless it was dropped, or replaces a definition that `record` supersedes.
   void create_table(const TableRecord& record);
   void drop_table(TableId table);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/hash.h"
@@ -31,6 +32,11 @@ struct Arc {
 
   [[nodiscard]] constexpr bool contains(RingPosition position) const { return first <= position && position <= last; }
   [[nodiscard]] constexpr bool contains(const Arc& other) const { return first <= other.first && other.last <= last; }
+  [[nodiscard]] constexpr bool overlaps(const Arc& other) const { return first <= other.last && other.first <= last; }
+  /// The arcs must overlap.
+  [[nodiscard]] constexpr Arc intersect(const Arc& other) const {
+    return {std::max(first, other.first), std::min(last, other.last)};
+  }
   /// Returns the fraction of the ring that the arc covers.
   [[nodiscard]] constexpr double get_share() const { return (static_cast<double>(last - first) + 1) * 0x1p-64; }
 

@@ -409,8 +409,7 @@ class ChainPlanner {
   uint32_t split_off(const Transfer& transfer) {
     RangeConfig& whole = map_.ranges[transfer.range_index];
     const auto length = static_cast<RingPosition>(std::ldexp(transfer.share, 64));
-    RangeConfig part =
-        split_off_range(whole, whole.arc.first + length, RangeId{static_cast<uint32_t>(map_.ranges.size())});
+    RangeConfig part = split_off_range(whole, whole.arc.first + length, map_.allocate_range_id());
     map_.ranges.push_back(std::move(part));
     PlannedRange range = ranges_[transfer.range_index];
     range.share = transfer.share;

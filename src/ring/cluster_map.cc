@@ -110,7 +110,7 @@ Status validate_epochs(const ClusterMap& current, const ClusterMap& next) {
     const RangeConfig& previous = current.ranges[current.find_range_index(range.arc.first)];
     const bool is_unchanged = range.epoch == previous.epoch && range.arc == previous.arc &&
                               range.members == previous.members && range.joiners == previous.joiners &&
-                              range.rebuild == previous.rebuild;
+                              range.rebuild == previous.rebuild && range.is_sealed == previous.is_sealed;
     if (range.epoch <= previous.epoch && !is_unchanged) {
       return make_status(StatusCode::kConflict, "map version {} reissues epoch {} of range {}", next.version,
                          range.epoch, to_underlying(range.id));
@@ -130,6 +130,11 @@ bool RangeConfig::has_synced_participant(ServerId server) const {
     return !entry.synced_members.empty() &&
            (contains_value(entry.synced_members, server) || contains_value(entry.joiners, server));
   });
+}
+
+bool RangeConfig::may_read_file(const Arc& file_arc) const {
+  return file_arc.contains(arc) ||
+         std::ranges::any_of(merged_parts, [&](const MergedPart& part) { return file_arc.contains(part.arc); });
 }
 
 Epoch RangeConfig::get_first_logged_epoch() const {
@@ -213,6 +218,11 @@ size_t ClusterMap::count_held_ranges(ServerId server) const {
 bool ClusterMap::is_stable(const RangeConfig& range) const {
   return range.members.size() == replica_count && range.joiners.empty() && range.former_members.empty() &&
          std::ranges::all_of(range.members, [this](ServerId member) { return is_available(member); });
+}
+
+RangeId ClusterMap::allocate_range_id() {
+  range_id_count = std::max(range_id_count, static_cast<uint32_t>(ranges.size()));
+  return RangeId{range_id_count++};
 }
 
 bool ClusterMap::awaits_checkpoint() const { return std::ranges::any_of(ranges, &RangeConfig::awaits_checkpoint); }

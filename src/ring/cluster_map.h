@@ -163,6 +163,22 @@ struct RebuildInput {
   bool operator==(const RebuildInput&) const = default;
 };
 
+/// Why a range ends where it does.
+enum class RangeBoundary : uint8_t {
+  kPermanent = 0,
+  kSplit = 1,    // The next range is another part of the same original one, so they may merge again.
+  kMerging = 2,  // They have the same planned chain, and merge once both follow it.
+};
+
+/// One of the ranges that a merge has replaced.
+struct MergedPart {
+  Arc arc;
+  LogIndex last_index{};
+  MapVersion merge_version{};  // See RangeConfig.
+
+  bool operator==(const MergedPart&) const = default;
+};
+
 /// One range in one epoch. A change of arc, members, joiners or rebuild, or a new former member, needs a new epoch.
 struct RangeConfig {
   RangeId id{};
@@ -190,6 +206,14 @@ struct RangeConfig {
   MapVersion awaited_checkpoint_version{};
   /// The members, head first, once all these servers of the ring serve. See ring/chain_planner.h.
   std::vector<ServerId> planned_chain;
+  RangeBoundary boundary = RangeBoundary::kPermanent;  // At arc.last.
+  /// The head appends no entry in this epoch, so that a merge can follow. See membership/merge_decision.h.
+  bool is_sealed = false;
+  /// The map that last merged this range, or the one that it was split from. Indexes and write times start anew there,
+  /// so only replicas and files of the same merge_version continue each other.
+  MapVersion merge_version{};
+  /// The parts of that merge, as long as some member or former member may have only their replicas or files.
+  std::vector<MergedPart> merged_parts;
 
   static constexpr std::array kEarlierFieldCounts = {14, 14, 16};
 
@@ -212,6 +236,8 @@ struct RangeConfig {
   [[nodiscard]] std::vector<ServerId> list_referenced_servers() const;
   /// Whether list_referenced_servers() has `server`.
   [[nodiscard]] bool refers_to(ServerId server) const;
+  /// Whether a replica of this range may be read from a file with the rows of `file_arc`.
+  [[nodiscard]] bool may_read_file(const Arc& file_arc) const;
   [[nodiscard]] uint32_t get_thread_index(const ServerInfo& server) const { return thread_key % server.thread_count; }
 
   bool operator==(const RangeConfig&) const = default;
@@ -249,6 +275,7 @@ struct ClusterMap {
   /// No node stores a field of a later protocol version, or relies on a message of one, so each can be replaced by a
   /// build of this version. Only `chainps upgrade --finalize` raises it. 0 until a cluster has started.
   uint32_t active_version = 0;
+  uint32_t range_id_count = 0;  // The ids below it, or below ranges.size(), have been used.
 
   static constexpr std::array kEarlierFieldCounts = {10, 10, 13};
 
@@ -271,6 +298,13 @@ struct ClusterMap {
   [[nodiscard]] size_t count_held_ranges(ServerId server) const;
   /// Returns whether `range` has replica_count available members, and no joiner or former member.
   [[nodiscard]] bool is_stable(const RangeConfig& range) const;
+  /// Copies, former members' replicas, joiner logs, synced files and the parts of a merge cannot be divided or merged.
+  [[nodiscard]] bool can_change_arc(const RangeConfig& range) const {
+    return is_stable(range) && !range.is_synced() && range.merged_parts.empty();
+  }
+  [[nodiscard]] bool can_split(const RangeConfig& range) const { return can_change_arc(range) && !range.is_sealed; }
+  /// No id names two ranges, because late messages carry it.
+  RangeId allocate_range_id();
   [[nodiscard]] bool awaits_checkpoint() const;
   /// Whether every range has replica_count members, and another server is available to replace any of them.
   [[nodiscard]] bool has_redundant_server() const;

@@ -164,6 +164,7 @@ RangeConfig split_off_range(RangeConfig& range, RingPosition position, RangeId i
   RangeConfig part = range;
   part.id = id;
   part.arc.last = position;
+  part.boundary = RangeBoundary::kSplit;
   range.arc.first = position + 1;
   return part;
 }

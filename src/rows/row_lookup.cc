@@ -112,7 +112,7 @@ FoundRows RowLookup::confirm_slice(const Run& run, size_t first_index, RowPrefet
     if (record == placeholder_record.data()) {
       rows_[index] = nullptr;
     } else if (are_candidates_valid && read_record_id(record) == ids[index] &&
-               !table.has_expired(record, low_positions_[offset + index])) {
+               !table.may_have_expired(record, low_positions_[offset + index])) {
       rows_[index] = get_record_row(record);
     } else {
       rows_[index] = table.find_row(ids[index]);

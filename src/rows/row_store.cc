@@ -65,7 +65,17 @@ size_t RowStore::get_row_limit(size_t index) const {
 
 RowStore::PartitionView RowStore::view_partition(RingPosition position) const {
   const size_t index = find_partition(position);
+  partitions_[index]->apply_rebase();
   return {*partitions_[index], partitions_[index]->get_version(), get_next_position(index)};
+}
+
+uint64_t RowStore::count_records(const Arc& arc) const {
+  uint64_t count = 0;
+  for (size_t index = find_partition(arc.first); index < partitions_.size() && boundaries_[index] <= arc.last;
+       ++index) {
+    count += partitions_[index]->count_records(arc);
+  }
+  return count;
 }
 
 void RowStore::obtain_records(std::span<const uint64_t> ids, ObtainedRecord* records) {
@@ -174,6 +184,20 @@ void RowStore::take_records(RowStore& whole, const Arc& arc) {
   move_elements(whole.partitions_, partitions_);
   rebuild_store();
   whole.rebuild_store();
+}
+
+void RowStore::append_records(RowStore& part, const Arc& arc, const std::optional<TimeRebase>& rebase) {
+  CHAINPS_CHECK(table_ == part.table_ && record_bytes_ == part.record_bytes_);
+  part.rebuild_store();  // Only empty partitions have boundaries outside the arc.
+  part.boundaries_.front() = arc.first;
+  for (size_t index = 0; index < part.partitions_.size(); ++index) {
+    if (rebase) part.partitions_[index]->defer_rebase(*rebase);
+    boundaries_.push_back(part.boundaries_[index]);
+    partitions_.push_back(std::move(part.partitions_[index]));
+  }
+  part.partitions_.clear();
+  part.rebuild_store();
+  rebuild_store();
 }
 
 void RowStore::rebuild_store() {

@@ -70,6 +70,10 @@ class RowStore {
   }
   /// `id` must be present.
   void erase_record(uint64_t id);
+  void erase_all_records() {
+    partitions_.clear();
+    rebuild_store();
+  }
   /// Erases the records for which `predicate(record, position)` holds, in the partition that covers `position`.
   /// Returns the first position of the next partition.
   template <class Predicate>
@@ -81,12 +85,27 @@ class RowStore {
   /// Moves the records in `arc` from `whole` to this store, which must be empty. It copies records of at most two
   /// partitions.
   void take_records(RowStore& whole, const Arc& arc);
+  /// Moves all records of `part`, which are in `arc`, to this store, whose own all precede `arc`. It copies none.
+  void append_records(RowStore& part, const Arc& arc, const std::optional<TimeRebase>& rebase);
+
+  /// Returns the write time of `record` on the range's clock. After a merge, the stored one may still differ.
+  [[nodiscard]] RowTime get_write_time(const std::byte* record, RingPosition position) const {
+    return get_partition(position).get_rebased_time(record, position);
+  }
+  /// Converts the stored times in the partition that covers `position`.
+  void apply_rebase(RingPosition position) const { get_partition(position).apply_rebase(); }
+  [[nodiscard]] std::byte* find_rebased_record(uint64_t id) const {
+    apply_rebase(get_position(id));
+    return find_record(id);
+  }
+  [[nodiscard]] uint64_t count_records(const Arc& arc) const;
 
   struct PartitionView {
     const StorePartition& rows;
     uint64_t version;  // Differs from that of any other partition or layout of records that this store has had.
     std::optional<RingPosition> next_position;
   };
+  /// The records of the result store their times on the range's clock.
   [[nodiscard]] PartitionView view_partition(RingPosition position) const;
 
  private:

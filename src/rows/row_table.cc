@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/test_hooks.h"
 #include "rows/constant_dim.h"
 #include "rows/optimizer_step.h"
 #include "rows/row_lookup.h"
@@ -20,8 +21,7 @@ RowTable::RowTable(TableSpec spec, MemorySource& memory, TableId id)
       spec_(std::move(spec)) {}
 
 uint64_t RowTable::get_stored_bytes() const {
-  const uint64_t counter_count = push_counters_ ? push_counters_->get_row_count() : 0;
-  return get_row_count() * get_record_bytes() + counter_count * get_record_bytes(RecordKind::kPushCounter);
+  return get_row_count() * get_record_bytes() + get_push_counter_count() * get_record_bytes(RecordKind::kPushCounter);
 }
 
 size_t RowTable::get_allocated_bytes() const {
@@ -30,7 +30,7 @@ size_t RowTable::get_allocated_bytes() const {
 
 std::byte* RowTable::find_live_record(const RowStore* store, uint64_t id) const {
   std::byte* record = store != nullptr ? store->find_record(id) : nullptr;
-  return record == nullptr || has_expired(record, store->get_position(id)) ? nullptr : record;
+  return record != nullptr && is_live(*store, record, store->get_position(id)) ? record : nullptr;
 }
 
 float* RowTable::find_row(uint64_t id) const {
@@ -131,10 +131,11 @@ RowStore& RowTable::obtain_store(RecordKind kind) {
 }
 
 void RowTable::obtain_records(RecordKind kind, std::span<const uint64_t> ids, ObtainedRecord* records) {
-  obtain_store(kind).obtain_records(ids, records);
+  RowStore& store = obtain_store(kind);
+  store.obtain_records(ids, records);
   for (size_t index = 0; index < ids.size(); ++index) {
     auto& [record, is_new] = records[index];
-    if (!is_new && !has_expired(record, rows_.get_position(ids[index]))) continue;
+    if (!is_new && is_live(store, record, store.get_position(ids[index]))) continue;
     if (kind == RecordKind::kRow) {
       if (!is_new) count_expired_rows(1);
       erase_push_counter(ids[index]);
@@ -235,6 +236,7 @@ void RowTable::raise_cutoff(WriteRank cutoff, ExpiryCause cause) {
   cutoff = std::min(cutoff, get_first_rank(time_));  // Or a row could expire as it is created.
   if (cutoff <= cutoff_) return;
   cutoff_ = cutoff;
+  max_stored_cutoff_ = std::max(max_stored_cutoff_, cutoff);
   expiry_cause_ = cause;
 }
 
@@ -277,6 +279,7 @@ size_t RowTable::sweep_partition() {
     sweep_ = {sweep_->cutoff, RecordKind::kPushCounter, 0};
   } else {
     swept_cutoff_ = std::exchange(sweep_, {})->cutoff;
+    awaits_rebase_ = false;
   }
   return examined_count;
 }
@@ -297,7 +300,10 @@ void RowTable::import_records(RecordKind kind, std::span<const ImportedRecord> r
       ids[count++] = next->id;
     }
     if (count == 0) return;
-    obtain_store(kind).prepare_ordered_insertions(rows_.get_position(ids[count - 1]));
+    RowStore& store = obtain_store(kind);
+    // A deferred rebase would take an imported time for one of the part's clock.
+    for (size_t index = 0; awaits_rebase_ && index < count; ++index) store.apply_rebase(store.get_position(ids[index]));
+    store.prepare_ordered_insertions(store.get_position(ids[count - 1]));
     obtain_records(kind, std::span(ids).first(count), destinations.data());
     for (size_t index = 0; index < count; ++index) {
       const auto [record, is_new] = destinations[index];
@@ -314,10 +320,27 @@ void RowTable::take_records(RowTable& whole, const Arc& arc) {
     if (whole.find_store(kind) != nullptr) obtain_store(kind).take_records(whole.obtain_store(kind), arc);
   }
   cutoff_ = whole.cutoff_;
+  max_stored_cutoff_ = whole.max_stored_cutoff_;
+  awaits_rebase_ = whole.awaits_rebase_;
   swept_cutoff_ = whole.swept_cutoff_;
   sweep_.reset();
   expiry_cause_ = whole.expiry_cause_;
   discard_counts_ = std::exchange(whole.discard_counts_, {});
+}
+
+void RowTable::append_records(RowTable& part, const Arc& arc) {
+  CHAINPS_CHECK(time_ >= part.time_ && (part.cutoff_ == 0 || cutoff_ >= get_first_rank(1)));
+  const TimeRebase rebase{part.time_, is_bug_seeded("merge_keeps_write_times") ? 0 : time_ - part.time_, part.cutoff_};
+  const bool changes_records = rebase.shift > 0 || rebase.cutoff > 0;
+  for (const RecordKind kind : kRecordKinds) {
+    if (part.find_store(kind) == nullptr) continue;
+    obtain_store(kind).append_records(part.obtain_store(kind), arc,
+                                      changes_records ? std::optional(rebase) : std::nullopt);
+  }
+  awaits_rebase_ = awaits_rebase_ || part.awaits_rebase_ || changes_records;
+  max_stored_cutoff_ = std::max(max_stored_cutoff_, part.max_stored_cutoff_);
+  expiry_cause_ = part.expiry_cause_;
+  discard_counts_ += std::exchange(part.discard_counts_, {});
 }
 
 }  // namespace chainps

@@ -46,6 +46,15 @@ struct RowDiscardCounts {
   uint64_t evicted_rows = 0;          // By max_row_count.
   uint64_t unadmitted_gradients = 0;  // By min_push_count.
   uint64_t skipped_gradients = 0;     // By on_memory_limit.
+
+  RowDiscardCounts& operator+=(const RowDiscardCounts& other) {
+    deleted_rows += other.deleted_rows;
+    expired_rows += other.expired_rows;
+    evicted_rows += other.evicted_rows;
+    unadmitted_gradients += other.unadmitted_gradients;
+    skipped_gradients += other.skipped_gradients;
+    return *this;
+  }
 };
 
 enum class ExpiryCause : uint8_t { kTtl, kMaxRowCount };
@@ -63,6 +72,7 @@ class RowTable {
   [[nodiscard]] const TableSpec& get_spec() const { return spec_; }
   /// Includes the expired rows that are not swept yet.
   [[nodiscard]] uint64_t get_row_count() const { return rows_.get_row_count(); }
+  [[nodiscard]] uint64_t get_push_counter_count() const { return push_counters_ ? push_counters_->get_row_count() : 0; }
   /// The size of all records of both kinds.
   [[nodiscard]] uint64_t get_stored_bytes() const;
   [[nodiscard]] size_t get_allocated_bytes() const;
@@ -93,6 +103,10 @@ class RowTable {
   void assign_rows(std::span<const uint64_t> ids, const float* values);
   /// Invalidates all FoundRows.
   void delete_rows(std::span<const uint64_t> ids);
+  /// Every id without a row then needs all its pushes again.
+  void reset_push_counters() {
+    if (push_counters_) push_counters_->erase_all_records();
+  }
 
   // For a caller that looks up the rows of several tables together. Only finish_batch() invalidates FoundRows.
   void read_found_rows(const FoundRows& found, float* values) const;
@@ -112,6 +126,7 @@ class RowTable {
   /// Sets the write time of later writes.
   void set_time(RowTime time) { time_ = time; }
   [[nodiscard]] WriteRank get_cutoff() const { return cutoff_; }
+  /// `record` must store its time on the range's clock, as those of RowStore::view_partition() do.
   [[nodiscard]] bool has_expired(const std::byte* record, RingPosition position) const {
     return get_write_rank(record, position) < cutoff_;
   }
@@ -119,7 +134,7 @@ class RowTable {
   void raise_cutoff(WriteRank cutoff, ExpiryCause cause);
   /// Estimates, from a sample, the cutoff that leaves `row_count` rows, which is less than get_row_count().
   [[nodiscard]] WriteRank estimate_cutoff(uint64_t row_count) const;
-  [[nodiscard]] bool needs_sweep() const { return swept_cutoff_ < cutoff_; }
+  [[nodiscard]] bool needs_sweep() const { return swept_cutoff_ < cutoff_ || awaits_rebase_; }
   /// Frees the expired records of the next partition. Returns the number of records that it has examined.
   size_t sweep_partition();
 
@@ -132,10 +147,22 @@ class RowTable {
   void import_records(RecordKind kind, std::span<const ImportedRecord> records);
   /// Moves the records in `arc` from `whole` to this table, which must be empty, and adopts its cutoff.
   void take_records(RowTable& whole, const Arc& arc);
+  /// Moves the records of `part`, which are in `arc`, to this table, whose own all precede `arc`. Each keeps its age,
+  /// and stays expired or live. So this table's time must be the later one, and its cutoff at most that of `part` on
+  /// this clock, but above the time 0 unless that cutoff is 0.
+  void append_records(RowTable& part, const Arc& arc);
 
  private:
   friend class RowLookup;
 
+  /// If false, the record is live. Only the low 32 bits of `position` matter.
+  [[nodiscard]] bool may_have_expired(const std::byte* record, RingPosition position) const {
+    return get_write_rank(record, position) < max_stored_cutoff_;
+  }
+  [[nodiscard]] bool is_live(const RowStore& store, const std::byte* record, RingPosition position) const {
+    return !may_have_expired(record, position) ||
+           get_write_rank(store.get_write_time(record, position), position) >= cutoff_;
+  }
   /// Returns the row's values, which its optimizer state follows, or null.
   [[nodiscard]] float* find_row(uint64_t id) const;
   [[nodiscard]] std::byte* find_live_record(const RowStore* store, uint64_t id) const;
@@ -153,6 +180,7 @@ class RowTable {
   template <class ProcessSlice>
   void visit_rows(std::span<const uint64_t> ids, size_t accessed_bytes, ProcessSlice process_slice) const;
 
+  WriteRank max_stored_cutoff_ = 0;  // Of this table and of the merged parts, each on its own clock.
   WriteRank cutoff_ = 0;
   RowStore rows_;
   std::unique_ptr<RowStore> push_counters_;
@@ -169,6 +197,7 @@ class RowTable {
   };
   std::optional<Sweep> sweep_;
   WriteRank swept_cutoff_ = 0;  // No stored record is below it.
+  bool awaits_rebase_ = false;  // Some partitions have a deferred TimeRebase, which the next sweep applies.
   RowDiscardCounts discard_counts_;
 };
 

@@ -18,6 +18,25 @@ void StorePartition::make_room(size_t expected_count) {
   records_.make_room(expected_count);
 }
 
+void StorePartition::defer_rebase(const TimeRebase& rebase) {
+  apply_rebase();
+  rebase_ = rebase;
+}
+
+void StorePartition::apply_rebase() {
+  if (!rebase_) return;
+  for_each_record(
+      [this](std::byte* record, RingPosition position) { set_write_time(record, get_rebased_time(record, position)); });
+  rebase_.reset();
+}
+
+size_t StorePartition::count_records(const Arc& arc) const {
+  if (arc.contains(used_arc_)) return get_row_count();
+  size_t count = 0;
+  for_each_record([&](const std::byte* /*record*/, RingPosition position) { count += arc.contains(position) ? 1 : 0; });
+  return count;
+}
+
 void StorePartition::erase_record(RingPosition position, uint64_t id) {
   const BucketSpan::Slot slot = get_buckets().find_slot(position, id);
   std::byte* record = slot.bucket->get_record(slot.index);
@@ -31,6 +50,7 @@ void StorePartition::erase_record(RingPosition position, uint64_t id) {
 
 void StorePartition::move_records(RingPosition boundary, StorePartition& upper) {
   if (boundary > used_arc_.last) return;
+  upper.rebase_ = rebase_;
   std::vector<PositionedRecord> records = list_unsorted_records();
   const auto is_lower = [boundary](const PositionedRecord& entry) { return entry.position < boundary; };
   const auto lower_count = static_cast<size_t>(std::ranges::count_if(records, is_lower));

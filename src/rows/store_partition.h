@@ -15,6 +15,18 @@ struct ObtainedRecord {
   bool is_new;  // Then only its id is initialized.
 };
 
+/// Converts the records of one part of a merge to the clock of the merged range.
+struct TimeRebase {
+  RowTime last_time = 0;  // Of the part. A record with a later time has been written since the merge.
+  RowTime shift = 0;
+  WriteRank cutoff = 0;  // Of the part. The records below it get the time 0.
+
+  [[nodiscard]] RowTime convert_time(RowTime time, RingPosition position) const {
+    if (get_write_rank(time, position) < cutoff) return 0;
+    return time <= last_time ? time + shift : time;
+  }
+};
+
 /// The records of one table in a short arc of the ring, and their index. It is small enough that any operation on all
 /// its records fits in one loop iteration.
 class alignas(kCacheLineBytes) StorePartition {
@@ -52,12 +64,22 @@ class alignas(kCacheLineBytes) StorePartition {
   /// Sizes the index of an empty partition.
   void reserve_index(size_t row_count) { index_.reset_buckets(RowIndex::scale_to_mean_load(row_count)); }
 
+  /// Converting all records of a range at once would block its event loop, so each partition defers that.
+  void defer_rebase(const TimeRebase& rebase);
+  void apply_rebase();
+  /// Returns the time that `record` has after apply_rebase().
+  [[nodiscard]] RowTime get_rebased_time(const std::byte* record, RingPosition position) const {
+    return rebase_ ? rebase_->convert_time(read_write_time(record), position) : read_write_time(record);
+  }
+  [[nodiscard]] size_t count_records(const Arc& arc) const;
+
   /// `id` must be present.
   void erase_record(RingPosition position, uint64_t id);
 
   /// Calls `predicate(record, position)` once with each record.
   template <class Predicate>
   void erase_records_if(const Predicate& predicate) {
+    apply_rebase();
     const size_t previous_count = get_row_count();
     records_.remove_records_if(
         [&](const std::byte* record) { return predicate(record, get_position_(read_record_id(record))); });
@@ -100,6 +122,7 @@ class alignas(kCacheLineBytes) StorePartition {
   RowIndex index_;
   RowArray records_;
   PositionFunction get_position_;
+  std::optional<TimeRebase> rebase_;
 };
 
 }  // namespace chainps

@@ -26,18 +26,6 @@ bool have_equal_arcs(const Buffer& first, const Buffer& second) {
   return get_header<RequestHeader>(first).arc == get_header<RequestHeader>(second).arc;
 }
 
-/// Invariant: the fragments of a push that reach one range have distinct indexes, or it would take one for a duplicate.
-/// Fragments that were built for the parts of a split, which a rollback of etcd has undone, are therefore renumbered.
-/// That is safe only before their first transmission under a ballot.
-void renumber_misaligned_fragments(const RouteTable& routes, const std::vector<Buffer>& fragments) {
-  const auto is_aligned = [&](const Buffer& fragment) {
-    return routes.is_aligned(get_header<RequestHeader>(fragment).arc);
-  };
-  if (std::ranges::all_of(fragments, is_aligned)) return;
-  for (uint32_t index = 0; index < fragments.size(); ++index)
-    get_header<RequestHeader>(fragments[index]).fragment_index = index;
-}
-
 }  // namespace
 
 PushPipeline::Push::Push(PushPipeline& pipeline, std::vector<Buffer> fragments, uint64_t step, Completion completion)
@@ -173,7 +161,6 @@ void PushPipeline::send_push(Push& push) {
   CHAINPS_CHECK(is_open_ && !recovery_.has_pending_requests());
   push.sequence = ++last_sequence_;
   if (push.keeps_last_step) push.step = router_.get_commit().step;
-  renumber_misaligned_fragments(router_.get_routes(), push.fragments);
   for (const Buffer& fragment : push.fragments) router_.get_tables().update_fragment(fragment);
   size_t byte_count = 0;
   for (const Buffer& fragment : push.fragments) byte_count += fragment.size();

@@ -83,6 +83,11 @@ void ReplicaVerifier::start_barrier(Transport& transport, const ClusterMap& map)
 void ReplicaVerifier::start_scans(Arc arc) {
   scans_.erase(arc);
   const RouteTable& routes = router_->get_routes();
+  if (!routes.is_aligned(arc)) {  // A merged range overlaps other scans or results.
+    scans_.clear();
+    results_.clear();
+    arc = {};
+  }
   routes.for_each_range(arc, [&](uint32_t range_index) {
     const RangeConfig& range = routes.get_map().ranges[range_index];
     scans_[range.arc] = std::make_unique<RangeScan>(*this, range);

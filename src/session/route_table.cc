@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/containers.h"
+#include "base/test_hooks.h"
 #include "session/range_groups.h"
 #include "wire/codec.h"
 
@@ -29,6 +30,18 @@ std::vector<ServerId> list_spares(const ClusterMap& map) {
 /// Without coalescing, a server with several ranges stands for as many servers, each with its own connections.
 bool simulates_more_servers(const ClientHello& hello, const ClusterMap& map) {
   return !hello.coalesce && map.ranges.size() > map.ring.size();
+}
+
+/// Adds what the client knows about another part of a merged range.
+void merge_progress(RangeProgress& merged, const RangeProgress& part) {
+  const auto get_complete_commit = [](const RangeProgress& progress) {
+    return progress.confirmed_commit < progress.required_commit ? progress.confirmed_commit : UINT64_MAX;
+  };
+  const uint64_t complete_commit = std::min(get_complete_commit(merged), get_complete_commit(part));
+  merged.highest_index = std::max(merged.highest_index, part.highest_index);
+  merged.confirmed_commit = std::min(complete_commit, std::max(merged.confirmed_commit, part.confirmed_commit));
+  merged.notified_commit = merged.required_commit = std::max(merged.required_commit, part.required_commit);
+  merged.confirmation_deadline = {};
 }
 
 }  // namespace
@@ -62,8 +75,8 @@ void RouteTable::select_sole_threads(const ClusterMap& map) {
 
 void RouteTable::adopt_map(const ClusterMap& map) {
   // Invariant: range_index_ has the arcs of map_, or requests reach ranges that lack their rows. Equal range counts do
-  // not imply equal arcs, because a rollback of etcd can undo one split before another.
-  const bool has_split = !std::ranges::equal(map.ranges, map_.ranges, {}, &RangeConfig::arc, &RangeConfig::arc);
+  // not imply equal arcs, because a merge may precede a split.
+  const bool have_arcs_changed = !std::ranges::equal(map.ranges, map_.ranges, {}, &RangeConfig::arc, &RangeConfig::arc);
   std::map<PeerKey, Peer> unused_peers = std::exchange(peers_, {});
   select_sole_threads(map);
   // Replies may be on their way over the connections that have preceded connect_to_all_threads().
@@ -98,8 +111,12 @@ void RouteTable::adopt_map(const ClusterMap& map) {
 
     Route& previous = routes_[range_index_->find_range_index(range.arc.first)];
     route.progress = previous.progress;
+    for_each_range(range.arc, [&](uint32_t index) {
+      if (&routes_[index] != &previous && !is_bug_seeded("merge_forgets_commits"))
+        merge_progress(route.progress, routes_[index].progress);
+    });
     // After a split, the request that carries the commit may have no row in this half.
-    if (has_split) route.progress.sent_commit = route.progress.confirmed_commit;
+    if (have_arcs_changed) route.progress.sent_commit = route.progress.confirmed_commit;
     if (!route.members.empty() && contains_value(route.members.front()->connections, previous.head_connection)) {
       route.head_connection = std::exchange(previous.head_connection, {});
       route.sharing_end_time = previous.sharing_end_time;
@@ -124,7 +141,7 @@ void RouteTable::adopt_map(const ClusterMap& map) {
   }
 
   for (auto& [key, peer] : unused_peers) close_peer(peer);
-  if (has_split) range_index_ = std::make_shared<RangeIndex>(map);
+  if (have_arcs_changed) range_index_ = std::make_shared<RangeIndex>(map);
   routes_ = std::move(routes);
   map_ = map;
   prefetch_server_addresses(transport_, map);

@@ -88,8 +88,7 @@ class RouteTable {
     for (uint32_t index = range_index_->find_range_index(arc.first); index <= last; ++index) visitor(index);
   }
 
-  /// Whether `arc` consists of whole ranges. That of an earlier range does, unless a rollback of etcd has undone a
-  /// split.
+  /// Whether `arc` consists of whole ranges. That of an earlier range does, unless a split has been undone.
   [[nodiscard]] bool is_aligned(const Arc& arc) const {
     const Arc& first_arc = map_.ranges[range_index_->find_range_index(arc.first)].arc;
     return first_arc == arc ||

@@ -46,13 +46,12 @@ bool has_sections(Operation operation) { return operation == Operation::kStage |
 
 bool carries_commit(Operation operation) { return has_sections(operation) || operation == Operation::kCommit; }
 
-/// Whether a range may answer the requests for each of its parts, after a rollback of etcd has undone its split.
-/// It would take a second fragment for a duplicate, report its content twice, or delete a worker's home record.
+/// Whether a merged range may answer the requests for each of its parts as if they were for all of it. It would report
+/// its staged rows twice, or delete a worker's home record.
 bool may_repeat_on_range(const PendingRequest& request) {
-  const Operation operation = request.operation;
-  if (operation == Operation::kCloseSession) return is_anonymous(get_header<RequestHeader>(request.frame).worker);
-  return operation != Operation::kStage && operation != Operation::kFence && operation != Operation::kListRows &&
-         operation != Operation::kListSessions;
+  if (request.operation == Operation::kCloseSession)
+    return is_anonymous(get_header<RequestHeader>(request.frame).worker);
+  return request.operation != Operation::kFence;
 }
 
 bool is_serving(const RangeConfig& range) { return !range.is_lost && !range.members.empty(); }
@@ -123,13 +122,14 @@ void Router::submit_request(RequestGroup& group, Buffer frame, uint64_t tag, Dur
   const RequestHeader header = get_header<RequestHeader>(frame);
   routes_.for_each_range(header.arc, [&](uint32_t range_index) {
     const RangeConfig& range = routes_.get_map().ranges[range_index];
-    Buffer part = range.arc == header.arc ? std::exchange(frame, {}) : restrict_request(frame, range.id, range.arc);
+    const Arc arc = may_address_part_of_range(header.operation) ? range.arc.intersect(header.arc) : range.arc;
+    Buffer part = arc == header.arc ? std::exchange(frame, {}) : restrict_request(frame, range.id, arc);
     if (has_sections(header.operation) && count_rows(part) == 0) return;
     insert_request({.group = &group,
                     .frame = std::move(part),
                     .tag = tag,
-                    .arc = range.arc,
-                    .row_arc = {std::max(range.arc.first, row_arc.first), std::min(range.arc.last, row_arc.last)},
+                    .arc = arc,
+                    .row_arc = arc.intersect(row_arc),
                     .operation = header.operation,
                     .range_index = range_index,
                     .epoch = range.epoch},
@@ -168,8 +168,9 @@ void Router::reroute_request(PendingRequest& request) {
   const RangeConfig& range = routes_.get_map().ranges[request.range_index];
   if (!routes_.is_aligned(request.arc) && !may_repeat_on_range(request)) {
     delay_request(request, {});  // handle_deadline() fails it.
-  } else if (range.arc != request.arc) {
-    record_probe("request_divided_after_split");
+  } else if (range.arc != request.arc && range.epoch != request.epoch) {
+    // It gets a new id, because a late reply of one part of a merge would not confirm the commit for the others.
+    record_probe(range.arc.contains(request.arc) ? "request_for_merged_part" : "request_divided_after_split");
     const PendingRequest original = request;
     erase_request(request);
     submit_request(*original.group, original.frame, original.tag, {}, original.row_arc);
@@ -267,7 +268,8 @@ Buffer Router::prepare_transmission(PendingRequest& request, const RouteTable::E
   request.entry_point = entry_point;
   header.set_gateway(entry_point.gateway);
   header.flags &= ~(kMergeable | kGroupContinues);
-  if (permits_merging_ && !is_retransmission && header.flags == kApplyOnArrival) header.flags |= kMergeable;
+  if (permits_merging_ && !is_retransmission && header.flags == kApplyOnArrival && request.arc == range.arc)
+    header.flags |= kMergeable;
   if (carries_commit(request.operation)) {
     header.worker = worker_;
     header.commit = commit_;
@@ -302,13 +304,12 @@ void Router::handle_deadline(PendingRequest& request) {
     return fail_request(request, make_status(StatusCode::kDataLoss, "range {} is lost: all its replicas have failed",
                                              to_underlying(range.id)));
   }
-  if (range.arc != request.arc) {
-    record_probe("request_of_undone_split");
-    // As after a stale ballot, a push or a recovery starts again under a new one.
+  if (!get_header<RequestHeader>(request.frame).is_addressed_to(range.arc)) {
+    record_probe("recovery_meets_merge");
+    // As after a stale ballot, a recovery starts again under a new one.
     const Ballot ballot;
     return fail_request(request,
-                        make_status(StatusCode::kConflict, "a rollback of etcd has undone a split of range {}",
-                                    to_underlying(range.id)),
+                        make_status(StatusCode::kConflict, "range {} has been merged", to_underlying(range.id)),
                         std::as_bytes(std::span(&ballot, 1)));
   }
   if (request.is_in_flight()) {

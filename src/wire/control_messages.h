@@ -107,6 +107,8 @@ enum class ReplicaPhase : uint32_t {
   kSourceCrashed,  // A joiner or rebuild target that is incomplete, and whose map says that its source crashed.
   kOutOfMemory,    // A joiner that has abandoned its copy for this epoch. It still logs and echoes entries.
   kAwaitsRemoval,  // A rebuild target: see ReplicaReport::awaited_removal.
+  kSealed,         // A member of a sealed epoch that has applied the whole log.
+  kMerging,        // A member that serves, but whose files still continue those of the parts of a merge.
 };
 
 struct ReplicaReport {

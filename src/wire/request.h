@@ -47,6 +47,12 @@ enum class Operation : uint16_t {
   kAdvanceWriteTime = 15,    // No body. See TableSet::advance_write_time().
 };
 
+/// Whether a range answers the request for any arc within its own, and only for that arc. A merged range would
+/// otherwise take the requests for its parts for repeats of each other, or report its content once for each.
+constexpr bool may_address_part_of_range(Operation operation) {
+  return operation == Operation::kStage || operation == Operation::kListRows || operation == Operation::kListSessions;
+}
+
 /// A member that receives a request from its client, relays it upstream to the head, and answers it in place of the
 /// tail. Every member applies an entry only after the tail has, and to the same state, so each has the same reply.
 struct GatewayAddress {
@@ -96,8 +102,11 @@ struct RequestHeader {
   uint64_t sequence = 0;
   uint64_t step = 0;
   uint32_t total_row_count = 0;  // Over all fragments of the push.
-  uint32_t fragment_index = 0;   // Among the fragments that the push sends to this range.
+  uint32_t fragment_index = 0;   // Among the fragments of the push whose arcs overlap.
 
+  [[nodiscard]] bool is_addressed_to(const Arc& range_arc) const {
+    return may_address_part_of_range(operation) ? arc.first <= arc.last && range_arc.contains(arc) : arc == range_arc;
+  }
   /// False while the request is on its way to the head.
   [[nodiscard]] bool is_log_entry() const { return index != kNoLogIndex && !get_push_start_time(); }
   /// Only a large fragment has one, until the head assigns its index. See DiskAdmission.

@@ -8,12 +8,23 @@
 namespace chainps {
 namespace {
 
-uint32_t count_section_rows(const Section& section, const Arc& arc) {
+/// `positions` has a method contains(), as an Arc has.
+template <class Positions>
+uint32_t count_section_rows(const Section& section, const Positions& positions) {
   return static_cast<uint32_t>(std::ranges::count_if(
-      section.ids, [&](uint64_t id) { return arc.contains(get_ring_position(section.header.table, id)); }));
+      section.ids, [&](uint64_t id) { return positions.contains(get_ring_position(section.header.table, id)); }));
 }
 
-Buffer copy_rows_in_arc(const Buffer& request, const Arc& arc) {
+struct PositionsOutside {
+  std::span<const Arc> arcs;
+
+  [[nodiscard]] bool contains(RingPosition position) const {
+    return std::ranges::none_of(arcs, [position](const Arc& arc) { return arc.contains(position); });
+  }
+};
+
+template <class Positions>
+Buffer copy_rows(const Buffer& request, const Positions& positions) {
   std::vector<SectionHeader> headers;
   const auto& request_header = get_header<RequestHeader>(request);
   const auto merged_headers =
@@ -21,7 +32,7 @@ Buffer copy_rows_in_arc(const Buffer& request, const Arc& arc) {
   size_t body_bytes = merged_headers.size();
   for_each_section(request, [&](const Section& section) {
     SectionHeader& header = headers.emplace_back(section.header);
-    header.row_count = count_section_rows(section, arc);
+    header.row_count = count_section_rows(section, positions);
     body_bytes += header.get_section_bytes();
   });
 
@@ -32,7 +43,7 @@ Buffer copy_rows_in_arc(const Buffer& request, const Arc& arc) {
     const Section output = append_section(position, *header++);
     const size_t row_bytes = input.header.get_value_bytes() / std::max<size_t>(input.ids.size(), 1);
     for (size_t input_row = 0, output_row = 0; input_row < input.ids.size(); ++input_row) {
-      if (!arc.contains(get_ring_position(input.header.table, input.ids[input_row]))) continue;
+      if (!positions.contains(get_ring_position(input.header.table, input.ids[input_row]))) continue;
       std::ranges::copy(input.get_value_bytes().subspan(input_row * row_bytes, row_bytes),
                         output.get_value_bytes().data() + output_row * row_bytes);
       output.ids[output_row++] = input.ids[input_row];
@@ -43,7 +54,7 @@ Buffer copy_rows_in_arc(const Buffer& request, const Arc& arc) {
 
 Buffer copy_request_in_arc(const Buffer& request, const Arc& arc) {
   const Operation operation = get_header<RequestHeader>(request).operation;
-  if (operation == Operation::kStage || operation == Operation::kPull) return copy_rows_in_arc(request, arc);
+  if (operation == Operation::kStage || operation == Operation::kPull) return copy_rows(request, arc);
   if (operation == Operation::kImportRows) return restrict_import_request(request, arc);
   return Buffer::copy_from(request.get_bytes());
 }
@@ -100,6 +111,17 @@ Buffer restrict_request(const Buffer& request, RangeId range, const Arc& arc) {
   header.range = range;
   header.arc = arc;
   return result;
+}
+
+Buffer restrict_entry(const Buffer& entry, RangeId range, const Arc& arc) {
+  Buffer result = restrict_request(entry, range, arc);
+  const auto& header = get_header<RequestHeader>(entry);
+  if (header.operation == Operation::kStage) get_header<RequestHeader>(result).arc = header.arc;
+  return result;
+}
+
+Buffer remove_rows_in_arcs(const Buffer& fragment, std::span<const Arc> arcs) {
+  return copy_rows(fragment, PositionsOutside{arcs});
 }
 
 }  // namespace chainps

@@ -146,5 +146,8 @@ std::vector<Buffer> list_merged_fragments(const Buffer& entry);
 /// Sections that become empty remain, so that both halves of a split refuse what the whole range would have refused.
 /// Fused reads are dropped.
 Buffer restrict_request(const Buffer& request, RangeId range, const Arc& arc);
+/// The same for a part of a split. A fragment keeps its own arc, by which its repeats are recognized.
+Buffer restrict_entry(const Buffer& entry, RangeId range, const Arc& arc);
+Buffer remove_rows_in_arcs(const Buffer& fragment, std::span<const Arc> arcs);
 
 }  // namespace chainps

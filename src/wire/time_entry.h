@@ -19,6 +19,7 @@ struct TimeEntry {
   bool advances_time = false;  // By one second.
   bool is_creation_suspended = false;
   std::vector<RowEviction> evictions;
+  std::vector<TableId> counter_resets;  // These tables forget all their push counters.
 };
 
 }  // namespace chainps

@@ -10,9 +10,8 @@ from pathlib import Path
 from harness import Cluster, has_planned_chains
 
 
-def measure_imbalance(cluster, server_count):
-    """Waits until `server_count` servers have their shares, and returns the largest share over the mean."""
-    status = cluster.wait_for_status(lambda status: len(status["ring"]) == server_count and has_planned_chains(status))
+def measure_imbalance(status, server_count):
+    """Returns the largest share over the mean."""
     shares = Counter()
     for entry in status["ranges"]:
         shares.update(dict.fromkeys(entry["members"], entry["share"]))
@@ -20,7 +19,7 @@ def measure_imbalance(cluster, server_count):
 
 
 def resize_under_load(cluster, workload_file, duration_s, start_delay_s):
-    """Returns the bench's report, and the duration and the final imbalance of each phase."""
+    """Returns the bench's report, and the duration, final imbalance and range count of each phase."""
     server_count = len(cluster.get_status()["ring"])
     added_count = server_count // 2
     report_file = cluster.data_directory.parent / "report.json"
@@ -29,9 +28,13 @@ def resize_under_load(cluster, workload_file, duration_s, start_delay_s):
     def run_phase(name, expected_server_count, action):
         start_time = time.monotonic()
         result = action()
-        imbalance = measure_imbalance(cluster, expected_server_count)
+        status = cluster.wait_for_status(
+            lambda status: len(status["ring"]) == expected_server_count and has_planned_chains(status)
+        )
+        imbalance = measure_imbalance(status, expected_server_count)
         elapsed_s = round(time.monotonic() - start_time, 1)
         phases[name] = {"imbalance": imbalance, "duration_s": elapsed_s, "under_load": not bench.done()}
+        phases[name]["range_count"] = len(status["ranges"])
         return result
 
     def add_servers():

@@ -127,13 +127,3 @@ def test_server_that_crashes_together_with_all_managers_is_replaced(namespace_cl
     cluster.start_nodes(*cluster.managers)
     with chainps.connect(cluster.file, timeout=20) as client:
         assert (client.get_table("item").pull(np.arange(100)) == 1).all()
-
-
-@pytest.mark.xfail(reason="only ttl_s removes admission counters", raises=chainps.ResourceExhaustedError)
-def test_max_row_count_bounds_the_ids_that_await_admission(cluster):
-    cluster.start("--threads", 1, "--memory-limit", "8MiB", ranges=1)
-    with chainps.connect(cluster.file) as client:
-        table = client.create_table("item", 1, row_policy=chainps.RowPolicy(min_push_count=2, max_row_count=1000))
-        for ids in np.arange(1_000_000).reshape(100, -1):
-            table.push(ids, np.ones((len(ids), 1), np.float32))
-            time.sleep(0.1)  # The limit is enforced once a second.

@@ -26,7 +26,8 @@ def test_growth_drain_and_rolling_restart_under_load(cluster):
     report, phases = resize_under_load(cluster, cluster.write_workload(), duration_s=60, start_delay_s=1)
     assert set(report["violations"].values()) == {0}
     assert all(phase["under_load"] and phase["imbalance"] <= 1.15 for phase in phases.values()), phases
-    assert len(cluster.get_status()["ranges"]) > 5
+    assert phases["grow"]["range_count"] > 5
+    cluster.wait_for_status(lambda status: len(status["ranges"]) < phases["grow"]["range_count"])
 
 
 def test_sigterm_drains_and_the_next_process_takes_the_share_back(cluster):

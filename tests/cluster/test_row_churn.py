@@ -46,6 +46,22 @@ def test_status_and_metrics_show_refused_and_discarded_rows(cluster):
     cluster.wait_for_status(lambda status: status["healthy"])
 
 
+def test_max_row_count_bounds_the_ids_that_await_admission(cluster):
+    cluster.start("--threads", 1, "--memory-limit", "8MiB", ranges=1)
+    metrics_addresses = [server["metrics_address"] for server in cluster.get_status()["servers"]]
+
+    def read_allocated_bytes():
+        return max(read_metrics(address)["chainps_server_allocated_bytes"] for address in metrics_addresses)
+
+    with chainps.connect(cluster.file) as client:
+        table = client.create_table("item", 1, row_policy=chainps.RowPolicy(min_push_count=2, max_row_count=1000))
+        for ids in np.arange(400_000).reshape(4, -1):  # Their counters would take 11 MiB.
+            table.push(ids, np.ones((len(ids), 1), np.float32))
+            client.flush()
+            wait_until(read_allocated_bytes, lambda byte_count: byte_count < 1 << 20)
+        assert table.count_rows() == 0
+
+
 def test_bench_checks_new_ids_with_and_without_expiry(cluster):
     cluster.start(ranges=3)
     table = {"rows": 1000, "dim": 4, "rows_per_step": 20, "new_id_fraction": 0.5}

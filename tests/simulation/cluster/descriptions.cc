@@ -41,6 +41,8 @@ std::string describe_servers(const ClusterMap& map, const std::vector<ServerId>&
 std::string describe_range(const ClusterMap& map, const RangeConfig& range) {
   std::string text = fmt::format("range {} epoch {} members {}", to_underlying(range.id), range.epoch,
                                  describe_servers(map, range.members));
+  if (range.is_sealed) text += " sealed";
+  if (!range.merged_parts.empty()) text += fmt::format(" merged from {} parts", range.merged_parts.size());
   if (!range.joiners.empty()) text += " joiners " + describe_servers(map, range.joiners);
   for (const FormerMember& former_member : range.former_members) {
     text += fmt::format(" former member {} since {}", describe_servers(map, {former_member.server}),

@@ -203,10 +203,25 @@ bool try_split_range(Simulation& simulation, RingPosition position) {
   const size_t range_index = map.find_range_index(position);
   const RangeConfig& range = map.ranges[range_index];
   if (!store.is_available || store.records[kMapKey] != encode_record(map)) return false;
-  if (!map.is_stable(range) || range.is_synced() || position == range.arc.last) return false;
-  RangeConfig part =
-      split_off_range(map.ranges[range_index], position, RangeId{static_cast<uint32_t>(map.ranges.size())});
+  if (!map.can_split(range) || position == range.arc.last) return false;
+  RangeConfig part = split_off_range(map.ranges[range_index], position, map.allocate_range_id());
   map.ranges.insert(map.ranges.begin() + static_cast<ptrdiff_t>(range_index), std::move(part));
+  publish_successor_map(simulation, std::move(map));
+  return true;
+}
+
+bool try_plan_merges(Simulation& simulation) {
+  ClusterMap map = simulation.cluster.get_map();
+  VirtualStore& store = simulation.cluster.get_store();
+  if (!store.is_available || store.records[kMapKey] != encode_record(map)) return false;
+  for (size_t index = map.ranges.size(); index-- > 0;) {
+    RangeConfig& range = map.ranges[index];
+    if (range.boundary == RangeBoundary::kPermanent) continue;
+    range.boundary = RangeBoundary::kMerging;
+    range.planned_chain = map.ranges[index + 1].planned_chain;
+    range.token_holder = map.ranges[index + 1].token_holder;
+  }
+  if (map == simulation.cluster.get_map()) return false;
   publish_successor_map(simulation, std::move(map));
   return true;
 }

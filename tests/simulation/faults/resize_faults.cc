@@ -40,13 +40,30 @@ void split_random_range(FaultContext& context) {
   context.simulation.workload.start_burst();
 }
 
+void merge_ranges(FaultContext& context) {
+  Simulation& simulation = context.simulation;
+  const Arc arc = context.get_focus_range().arc;
+  if (context.get_focus_range().boundary == RangeBoundary::kPermanent || context.random.draw_choice({false, true})) {
+    try_split_range(simulation, arc.first + context.random.draw_bits() % std::max<uint64_t>(arc.last - arc.first, 1));
+    simulation.workload.start_burst();
+    simulation.scheduler.run_for(context.random.draw_duration(1ms, 4 * kHeartbeatInterval));
+  }
+  if (!try_plan_merges(simulation)) return;
+  simulation.workload.start_burst();
+  const bool awaits_merge = context.random.draw_choice({false, true, true});
+  wait_for_new_map(context, [&] {
+    return awaits_merge ? !context.get_focus_range().merged_parts.empty() : context.get_focus_range().is_sealed;
+  });
+}
+
 }  // namespace
 
 std::vector<Fault> list_resize_faults() {
   return {{"grow_cluster", 2, grow_cluster},
           {"drain_server", 4, drain_server},
           {"remove_server", 2, remove_server},
-          {"split_range", 4, split_random_range}};
+          {"split_range", 4, split_random_range},
+          {"merge_ranges", 4, merge_ranges}};
 }
 
 }  // namespace chainps::simulation

@@ -161,7 +161,7 @@ TEST(LostMap, CallsSurviveASplitThatIsUndone) {
     scenario.network.remove_rule(rule);
     for (const Call* call : calls) scenario.wait_for_success(*call);
     for (TrackedRow* row : rows) EXPECT_EQ(scenario.count_applied_pushes(worker, row), 4);
-    EXPECT_TRUE(take_probe_counts().contains("request_of_undone_split"));
+    EXPECT_TRUE(take_probe_counts().contains("request_for_merged_part"));
   });
 }
 

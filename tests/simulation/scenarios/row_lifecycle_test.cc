@@ -81,11 +81,14 @@ void churn_through_failures(Scenario& scenario) {
   scenario.wait_until(
       "a split", [&] { return try_split_range(scenario, scenario.get_range().arc.first + (RingPosition{1} << 60)); });
   table.churn_for(2s);
+  scenario.wait_until("a planned merge", [&] { return try_plan_merges(scenario); });
+  table.churn_for(2s);
+  if (scenario.cluster.get_map().ranges.size() != 2) throw Violation("the parts have not merged");
   scenario.scheduler.run_for(kTtl + 3s);
   if (const size_t row_count = table.check_rows()) throw Violation("expiry: {} rows remain", row_count);
 }
 
-TEST(RowLifecycle, RowsExpireOnTimeThroughFailoversCopiesAndASplit) {
+TEST(RowLifecycle, RowsExpireOnTimeThroughFailoversCopiesASplitAndAMerge) {
   run_scenario(kLifecycleOptions, churn_through_failures, 5);
 }
 
@@ -95,6 +98,33 @@ TEST(RowLifecycle, TheCheckCatchesEarlyExpiry) {
   scenario.start();
   EXPECT_THROW(churn_through_failures(scenario), Violation);
   set_seeded_bug("");
+}
+
+TEST(RowLifecycle, ReplicasResetTheirPushCountersAlikeDuringCopies) {
+  run_scenario(
+      kLifecycleOptions,
+      [](Scenario& scenario) {
+        Worker& worker = scenario.open_worker("counting");
+        TableRecord table;
+        const TableSpec spec{.name = "counting", .dim = 4, .row_policy = {.max_row_count = 10, .min_push_count = 2}};
+        scenario.wait_for_success(
+            worker.request_tables(TableAction::kCreate, spec, [&](const TableRecord& record) { table = record; }));
+        RuleId copy_rule{};
+        for (uint64_t step = 0; step < 30; ++step) {
+          if (step == 8) {
+            copy_rule = scenario.hold_frames(match_frames(FrameType::kStreamEnd));
+            scenario.get_member(kTail).crash();
+          }
+          if (step == 9) scenario.network.remove_rule(copy_rule);
+          ScratchRows rows{&table};
+          for (uint64_t id = 18 * step; id < 18 * step + 20; ++id) rows.ids.push_back(id);
+          const Call& call = worker.push({}, rows);
+          scenario.scheduler.run_for(150ms);
+          if (step != 8) scenario.wait_for_success(call);
+        }
+        EXPECT_TRUE(take_probe_counts().contains("push_counters_reset"));
+      },
+      4);
 }
 
 TEST(RowLifecycle, DowntimeDoesNotCount) {

@@ -8,6 +8,7 @@
 
 #include "membership/ring_decision.h"
 #include "membership/server_actions.h"
+#include "unit/membership/merge_reports.h"
 #include "unit/ring/test_maps.h"
 
 namespace chainps {
@@ -42,6 +43,7 @@ class PlacementHistory {
           copied_share += range.arc.get_share();
         }
       }
+      add_merge_reports(map, observations);
       if (!decision && observations.reports.empty()) return copied_share;
     }
     ADD_FAILURE() << "the map changes without end";

@@ -4,6 +4,7 @@
 #include "membership/move_budget.h"
 #include "membership/ring_decision.h"
 #include "membership/server_actions.h"
+#include "unit/membership/merge_reports.h"
 #include "unit/ring/test_maps.h"
 
 namespace chainps {
@@ -55,6 +56,7 @@ class ResizeTest : public testing::Test {
           copied_share += range.arc.get_share();
         }
       }
+      add_merge_reports(map, observations);
       has_changed = apply_observations(observations);
     }
     return copied_share / get_even_share();
@@ -109,6 +111,59 @@ TEST_F(ResizeTest, GrowingByHalfAndBackCopiesOnlyTheShares) {
     expect_even_shares();
     EXPECT_EQ(map.ranges.size(), range_count);
   }
+}
+
+TEST_F(ResizeTest, GrowingAndShrinkingRestoresTheRangeCount) {
+  for (const uint32_t server_count : {3, 4, 8, 16, 64}) {
+    for (const uint32_t added_count : {1U, server_count / 2, server_count, 3 * server_count}) {
+      for (const bool drains_together : {true, false}) {
+        SCOPED_TRACE(fmt::format("{} + {} servers, together: {}", server_count, added_count, drains_together));
+        start_cluster(server_count, server_count);
+        add_servers(added_count);
+        finish_copies();
+        while (map.ring.size() > server_count) {
+          const auto first = drains_together ? map.ring.begin() + server_count : map.ring.end() - 1;
+          ASSERT_EQ(apply_action(ServerAction::kDrain, {first, map.ring.end()}), "");
+          finish_copies();
+          expect_even_shares();
+        }
+        EXPECT_LE(map.ranges.size(), server_count + server_count / (drains_together ? 10 : 4));
+      }
+    }
+  }
+}
+
+TEST_F(ResizeTest, NearlyFullServersMoveNothingForAMerge) {
+  start_cluster(8, 8);
+  add_servers(8);
+  finish_copies();
+  const size_t range_count = map.ranges.size();
+  for (const ServerId server : map.ring) limits[server] = 0.42;
+  EXPECT_EQ(apply_action(ServerAction::kDrain, make_ids({1, 3, 5, 7, 9, 11, 13, 15})), "");
+  finish_copies();
+  expect_even_shares();
+  EXPECT_GE(map.ranges.size(), range_count);
+}
+
+TEST_F(ResizeTest, AnOverdueSealEndsForGood) {
+  start_cluster(4, 4);
+  add_servers(1);
+  finish_copies();
+  EXPECT_EQ(apply_action(ServerAction::kDrain, make_ids({5})), "");
+  while (std::ranges::none_of(map.ranges, &RangeConfig::is_sealed)) {
+    Observations observations;
+    for (const RangeConfig& range : map.ranges) {
+      for (const ServerId joiner : range.joiners)
+        observations.reports.insert({range.id, range.epoch, joiner, ReplicaPhase::kCaughtUp});
+    }
+    ASSERT_TRUE(apply_observations(observations));
+  }
+  EXPECT_FALSE(apply_observations({}));
+  EXPECT_FALSE(is_settled(map));
+  EXPECT_TRUE(apply_observations({.merge_reports = {.is_seal_overdue = true}}));
+  EXPECT_FALSE(apply_observations({}));
+  EXPECT_TRUE(is_settled(map));
+  EXPECT_GT(map.ranges.size(), 4);
 }
 
 TEST_F(ResizeTest, AServerThatRestartsBeforeItsCrashVerdictDoesNotGrowTheRing) {

@@ -90,6 +90,18 @@ TEST_F(RowLifecycleTest, ADeletedRowStartsAgain) {
   EXPECT_EQ(get_tables().get_state_bytes(), sizeof(float) * 2 * kDim);
 }
 
+TEST_F(RowLifecycleTest, AResetFreesThePushCountersAndKeepsTheRows) {
+  create_table({.min_push_count = 2});
+  push_rows({1, 2});
+  push_rows({1});
+  get_tables().apply_time_entry({.advances_time = true, .counter_resets = {kTable}});
+  EXPECT_EQ(get_tables().get_stored_bytes(), get_rows().get_record_bytes());
+  push_rows({1, 2});
+  EXPECT_EQ(list_ids(get_tables()), Ids{1});
+  push_rows({2});
+  EXPECT_EQ(list_ids(get_tables()), (Ids{1, 2}));
+}
+
 TEST_F(RowLifecycleTest, ARowExpiresAfterItsTtlWhetherOrNotItIsSwept) {
   create_table({.ttl_s = 3});
   push_rows({1, 2, 3});
