@@ -1,5 +1,8 @@
 #include "node/owner_prober.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/test_hooks.h"
 
 namespace chainps {
@@ -14,25 +17,36 @@ OwnerProber::Silence OwnerProber::update_silence(ClientId owner, Silence silence
   if (last_frame_time != silence.last_frame_time) return {last_frame_time};
 
   // On a slow link, the probe or its answer may wait behind one large frame.
-  Silence next{last_frame_time, /*is_probed=*/true};
-  const std::span<const ConnectionId> connections = server_.clients.get_connections(owner);
-  for (const ConnectionId connection : connections) {
+  if (silence.is_probed) silence.call_count = measure_progress(owner, silence) ? 0 : silence.call_count + 1;
+  return silence;
+}
+
+bool OwnerProber::measure_progress(ClientId owner, Silence& silence) const {
+  const uint64_t previous_received_bytes = std::exchange(silence.received_bytes, 0);
+  const uint64_t previous_unsent_bytes = std::exchange(silence.unsent_bytes, 0);
+  for (const ConnectionId connection : server_.clients.get_connections(owner)) {
     const PathStatistics statistics = server_.transport.get_path_statistics(connection);
-    next.received_bytes += statistics.received_bytes;
-    next.unsent_bytes += statistics.unsent_bytes + server_.transport.get_queued_bytes(connection);
+    silence.received_bytes += statistics.received_bytes;
+    silence.unsent_bytes += statistics.unsent_bytes + server_.transport.get_queued_bytes(connection);
   }
-  const bool has_progress = next.received_bytes != silence.received_bytes || next.unsent_bytes < silence.unsent_bytes;
-  if (!silence.is_probed) {
-    server_.transport.send_frame(connections.front(), encode_message(ClientHeartbeat{}));
-  } else if (!has_progress) {
-    next.call_count = silence.call_count + 1;
+  return silence.received_bytes != previous_received_bytes || silence.unsent_bytes < previous_unsent_bytes;
+}
+
+// The longest silences go first. A live owner's answer ends its silence, so it cannot keep a paused one waiting.
+void OwnerProber::send_probes(std::vector<ClientId> owners) {
+  std::ranges::stable_sort(owners, {}, [this](ClientId owner) { return silences_.at(owner).last_frame_time; });
+  for (const ClientId owner : owners | std::views::take(kMaxProbesPerInterval)) {
+    Silence& silence = silences_.at(owner);
+    silence.is_probed = true;
+    measure_progress(owner, silence);
+    server_.transport.send_frame(server_.clients.get_connections(owner).front(), encode_message(ClientHeartbeat{}));
   }
-  return next;
 }
 
 std::vector<WorkerId> OwnerProber::probe_owners(const std::vector<SessionRecord>& sessions) {
   std::map<ClientId, Silence> previous = std::exchange(silences_, {});
   std::vector<WorkerId> workers;
+  std::vector<ClientId> unprobed_owners;
   for (const SessionRecord& session : sessions) {
     const ClientId owner{session.owner};
     const bool is_own_client =
@@ -41,10 +55,14 @@ std::vector<WorkerId> OwnerProber::probe_owners(const std::vector<SessionRecord>
       server_.gateway.request_owner_probe(*thread_index, owner, session.worker);
     if (!is_own_client || silences_.contains(owner)) continue;
     const Silence& silence = silences_[owner] = update_silence(owner, previous[owner]);
+    const bool is_silent =
+        server_.clients.is_connected(owner) && silence.last_frame_time == previous[owner].last_frame_time;
+    if (is_silent && !silence.is_probed) unprobed_owners.push_back(owner);
     if (silence.call_count < kMaxSilentCallCount) continue;
     record_probe("owner_ignores_probe");
     workers.push_back(session.worker);
   }
+  send_probes(std::move(unprobed_owners));
   return workers;
 }
 

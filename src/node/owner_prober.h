@@ -15,6 +15,9 @@ namespace chainps {
 class OwnerProber {
  public:
   static constexpr Duration kInterval = 100ms;
+  /// Once calls take longer than kInterval, every owner is silent at every head. Probing them all would triple a
+  /// server's packets, and so prolong the calls that the barrier awaits. See journal/time-at-full-size.md.
+  static constexpr size_t kMaxProbesPerInterval = 32;
 
   explicit OwnerProber(const ServerContext& server) : server_(server) {}
 
@@ -32,6 +35,9 @@ class OwnerProber {
   };
 
   Silence update_silence(ClientId owner, Silence silence);
+  /// Returns whether the connections of `owner` have moved bytes since `silence` was last measured.
+  bool measure_progress(ClientId owner, Silence& silence) const;
+  void send_probes(std::vector<ClientId> owners);
 
   const ServerContext& server_;
   std::map<ClientId, Silence> silences_;
