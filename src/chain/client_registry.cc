@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/containers.h"
+#include "wire/retry_budget.h"
 
 namespace chainps {
 namespace {
@@ -113,7 +114,8 @@ boost::unordered_flat_set<ClientId> ClientRegistry::take_relayed_clients() {
 }
 
 bool ClientRegistry::is_active(ClientId client) const {
-  const auto is_recent = [this](TimePoint time) { return transport_.get_time() - time < kOwnerSilenceTimeout; };
+  const Duration timeout = RetryBudget(server_clients_.size()).scale_interval(kOwnerSilenceTimeout);
+  const auto is_recent = [&](TimePoint time) { return transport_.get_time() - time < timeout; };
   if (const auto found = clients_.find(client); found != clients_.end())
     return is_recent(found->second.last_frame_time);
   if (const auto found = server_clients_.find(client); found != server_clients_.end())
@@ -177,6 +179,11 @@ Buffer ClientRegistry::build_refusal(const Buffer& request, const Outcome& outco
   Buffer reply = encode_reply(request, outcome);
   get_header<ReplyHeader>(reply).index = kNoLogIndex;
   return reply;
+}
+
+void ClientRegistry::test_connections() {
+  const Buffer frame = encode_message(MapNotice{});  // No client answers it.
+  for (const auto& [connection, client] : connections_) transport_.send_frame(connection, frame);
 }
 
 void ClientRegistry::close_connections() {

@@ -49,8 +49,8 @@ class ClientRegistry {
   [[nodiscard]] std::optional<uint32_t> find_thread(ClientId client) const;
   /// Returns the unconnected clients whose requests have come through a gateway since the previous call.
   boost::unordered_flat_set<ClientId> take_relayed_clients();
-  /// Whether `client` has sent a frame within kOwnerSilenceTimeout, on a connection to this server or through a
-  /// gateway.
+  /// Whether `client` has sent a frame within kOwnerSilenceTimeout, as the RetryBudget scales it, on a connection to
+  /// this server or through a gateway.
   [[nodiscard]] bool is_active(ClientId client) const;
   /// Whether this thread has a connection of `client`.
   [[nodiscard]] bool is_connected(ClientId client) const { return clients_.contains(client); }
@@ -74,6 +74,8 @@ class ClientRegistry {
   void refuse_request(const Buffer& request, const Outcome& outcome) {
     try_send_reply(build_refusal(request, outcome));
   }
+  /// Sends a frame on each connection, so that the transport ends those whose other end is gone.
+  void test_connections();
   void close_connections();
 
   /// `connection` is a client's. The report is kept until that client has no connection.

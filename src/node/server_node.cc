@@ -293,8 +293,8 @@ void ServerNode::adopt_other_map() {
   gateway_.adopt_map(map_, options_.info);
   file_survey_.adopt_map();
   map_subscriptions_.publish_map(map_.version, frame);
-  // The clients have closed their ends, but a partition may have hidden that. Later replies must not be sent there.
-  if (is_eviction) clients_.close_connections();
+  // Clients may have closed their ends during a partition. Later replies must not be sent there.
+  if (is_eviction) clients_.test_connections();
   directory_.remove_obsolete_inherited_files();
   tick_timer_.fire_within(0s);
 }

@@ -177,7 +177,7 @@ void PushPipeline::send_push(Push& push) {
     push.is_fragment_sent[index] = true;
     send_fragment(push, push.fragments[index], index);
   }
-  heartbeat_timer_.fire_within(kClientHeartbeatInterval);
+  heartbeat_timer_.fire_within(router_.get_routes().get_budget().scale_interval(kClientHeartbeatInterval));
 }
 
 // A fragment's tag is its index. After a split it has several replies, and only the first counts here.
@@ -294,7 +294,7 @@ void PushPipeline::send_heartbeats() {
     router_.get_routes().send_to_all_peers(encode_message(ClientHeartbeat{}));
     commit_sender_.notify_silent_heads();
   }
-  heartbeat_timer_.fire_within(kClientHeartbeatInterval);
+  heartbeat_timer_.fire_within(router_.get_routes().get_budget().scale_interval(kClientHeartbeatInterval));
 }
 
 }  // namespace chainps

@@ -1,7 +1,6 @@
 #include "session/route_table.h"
 
 #include <iterator>
-#include <set>
 
 #include "base/containers.h"
 #include "base/test_hooks.h"
@@ -59,18 +58,27 @@ void RouteTable::connect_to_all_threads() {
   if (!std::exchange(uses_all_threads_, true)) adopt_map(ClusterMap(map_));
 }
 
-void RouteTable::select_sole_threads(const ClusterMap& map) {
+std::set<ServerId> RouteTable::select_sole_threads(const ClusterMap& map) {
   std::map<ServerId, std::vector<uint32_t>> held_ranges;
   for (const ServerId spare : list_spares(map)) held_ranges[spare];
   for (uint32_t index = 0; index < map.ranges.size(); ++index) {
     for (const ServerId member : map.ranges[index].members) held_ranges[member].push_back(index);
     for (const ServerId joiner : map.ranges[index].joiners) held_ranges[joiner].push_back(index);
   }
-  std::erase_if(sole_threads_, [&](const auto& entry) { return !held_ranges.contains(entry.first); });
+  std::set<ServerId> absent_servers;
+  for (const RangeConfig& range : map.ranges) {
+    for (const FormerMember& former_member : range.former_members) {
+      if (!held_ranges.contains(former_member.server)) absent_servers.insert(former_member.server);
+    }
+  }
+  std::erase_if(sole_threads_, [&](const auto& entry) {
+    return !held_ranges.contains(entry.first) && !absent_servers.contains(entry.first);
+  });
   for (const auto& [server, range_indexes] : held_ranges) {
     if (!uses_all_threads_ && !sole_threads_.contains(server))
       sole_threads_[server] = select_client_thread(map, map.find_server(server)->info, range_indexes, hello_.client);
   }
+  return absent_servers;
 }
 
 void RouteTable::adopt_map(const ClusterMap& map) {
@@ -78,9 +86,10 @@ void RouteTable::adopt_map(const ClusterMap& map) {
   // not imply equal arcs, because a merge may precede a split.
   const bool have_arcs_changed = !std::ranges::equal(map.ranges, map_.ranges, {}, &RangeConfig::arc, &RangeConfig::arc);
   std::map<PeerKey, Peer> unused_peers = std::exchange(peers_, {});
-  select_sole_threads(map);
+  const std::set<ServerId> absent_servers = select_sole_threads(map);
   // Replies may be on their way over the connections that have preceded connect_to_all_threads().
   for (const auto& [server, thread_index] : sole_threads_) peers_.insert(unused_peers.extract({server, thread_index}));
+  for (auto& [key, peer] : peers_) peer.is_absent = peer.is_absent || absent_servers.contains(key.first);
   const auto obtain_peer = [&](const ServerInfo& server, uint32_t preferred_thread_index, bool is_urgent) {
     const uint32_t thread_index = uses_all_threads_ ? preferred_thread_index : sole_threads_.at(server.id);
     const PeerKey key{server.id, thread_index};
@@ -88,7 +97,9 @@ void RouteTable::adopt_map(const ClusterMap& map) {
     const auto [position, is_new] = peers_.try_emplace(key);
     Peer& peer = position->second;
     if (is_new) peer.endpoint = make_endpoint(server, thread_index);
-    if (is_new && !is_urgent) peer.reconnect_time = draw_connect_time();
+    const bool has_returned = std::exchange(peer.is_absent, false);
+    if (has_returned) peer.silence_deadline.reset();
+    if ((is_new || has_returned) && !is_urgent) peer.reconnect_time = draw_connect_time();
     return &peer;
   };
   const auto obtain_participant = [&](const RangeConfig& range, ServerId id) {
@@ -274,14 +285,14 @@ void RouteTable::close_connections() {
 std::vector<ConnectionId> RouteTable::list_peer_connections() const {
   std::vector<ConnectionId> connections;
   for (const auto& [key, peer] : peers_) {
-    if (is_connected(peer)) connections.push_back(peer.connections.front());
+    if (is_connected(peer) && !peer.is_absent) connections.push_back(peer.connections.front());
   }
   return connections;
 }
 
 void RouteTable::send_to_all_peers(const Buffer& frame) {
   for (const auto& [key, peer] : peers_) {
-    if (!peer.connections.empty()) transport_.send_frame(peer.connections.front(), frame);
+    if (!peer.connections.empty() && !peer.is_absent) transport_.send_frame(peer.connections.front(), frame);
   }
 }
 

@@ -3,13 +3,14 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <unordered_map>
 #include <utility>
 #include <vector>
 
 #include "session/range_index.h"
-#include "session/retry_budget.h"
 #include "wire/control_messages.h"
+#include "wire/retry_budget.h"
 #include "wire/transport.h"
 
 namespace chainps {
@@ -41,6 +42,7 @@ class RouteTable {
     bool has_aborted_handshake = false;                   // Since a connection last opened.
     Duration link_backlog{};                              // As last reported, if that was a sign of congestion.
     TimePoint backlog_report_time;
+    bool is_absent = false;  // It is only a former member. Its connections are kept, but unused.
   };
 
   /// The connection state of a RangeGroup.
@@ -95,7 +97,8 @@ class RouteTable {
            (first_arc.first == arc.first && map_.ranges[range_index_->find_range_index(arc.last)].arc.last == arc.last);
   }
 
-  /// Closes the connections to peers that are neither participants nor spares.
+  /// Closes the connections to peers that are neither participants, spares nor former members. Most evictions are
+  /// brief, and the handshakes of all clients would slow the returning server until it is evicted again.
   void adopt_map(const ClusterMap& map);
   /// From now on, sends each request to the thread that holds its range. No connection is closed.
   void connect_to_all_threads();
@@ -120,7 +123,7 @@ class RouteTable {
   bool remove_connection(ConnectionId connection);
   void close_connections();
 
-  /// Returns one open connection for each peer that has any.
+  /// Returns one open connection for each present peer that has any.
   [[nodiscard]] std::vector<ConnectionId> list_peer_connections() const;
   void send_to_all_peers(const Buffer& frame);
 
@@ -146,7 +149,8 @@ class RouteTable {
   [[nodiscard]] bool is_silent(const Peer& peer) const {
     return peer.silence_deadline && *peer.silence_deadline <= transport_.get_time();
   }
-  void select_sole_threads(const ClusterMap& map);
+  /// Returns the servers that are only former members.
+  std::set<ServerId> select_sole_threads(const ClusterMap& map);
   void connect_peer(Peer& peer);
   bool try_start_probe(Peer& peer, Duration timeout);
   ConnectionId connect_head(Route& route);

@@ -357,6 +357,7 @@ void Router::handle_timer() {
   const TimePoint overdue_send_time = now - tolerated_latency;
   const Duration stall_threshold = routes_.get_budget().scale_interval(kStallThreshold);
   const Duration max_scan_interval = routes_.get_budget().scale_interval(kMaxScanInterval);
+  const Duration min_scan_interval = routes_.get_budget().scale_interval(kMinScanInterval);
   size_t pending_probe_count = routes_.count_pending_probes();
   requests_.for_each_request([&](PendingRequest& request) {
     const Duration overdue_duration = request.is_in_flight() ? overdue_send_time - request.send_time : Duration{};
@@ -367,7 +368,7 @@ void Router::handle_timer() {
           routes_.probe_members(routes_.get_route(request.range_index), kMinProbeTimeout + tolerated_latency);
     }
     if (request.deadline <= now) return handle_deadline(request);
-    timer_.fire_within(std::clamp(request.deadline - now, kMinScanInterval, max_scan_interval));
+    timer_.fire_within(std::clamp(request.deadline - now, min_scan_interval, max_scan_interval));
   });
 }
 

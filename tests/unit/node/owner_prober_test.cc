@@ -3,6 +3,7 @@
 #include <set>
 
 #include "unit/node/scripted_server.h"
+#include "wire/retry_budget.h"
 
 namespace chainps {
 namespace {
@@ -36,19 +37,31 @@ class OwnerProberTest : public ScriptedServerTest {
     return connection;
   }
 
+  void start_head() {
+    start_server(1);
+    successor_ = accept_link_at(2);
+    const TableSpec spec{"item", 1, Optimizer::make_sgd(1), Initializer::make_constant(0)};
+    submit_request(client_, encode_frame(make_header(Operation::kCreateTable), TableRecord{kTable, spec}));
+  }
+
+  std::set<WorkerId> take_reported_workers() {
+    std::set<WorkerId> workers;
+    for (const auto& sent : transport_.take_frames(FrameType::kServerHeartbeat)) {
+      const ServerHeartbeat heartbeat = decode_message<ServerHeartbeat>(sent.frame).value();
+      workers.insert(heartbeat.abandoned_workers.begin(), heartbeat.abandoned_workers.end());
+    }
+    return workers;
+  }
+
   ConnectionId successor_{};
 };
 
 TEST_F(OwnerProberTest, ABarrierProbesFewOfManyWaitingOwnersAndFindsThePausedOne) {
   constexpr uint64_t kPausedNumber = 200;
-  start_server(1);
-  successor_ = accept_link_at(2);
-  const TableSpec spec{"item", 1, Optimizer::make_sgd(1), Initializer::make_constant(0)};
-  submit_request(client_, encode_frame(make_header(Operation::kCreateTable), TableRecord{kTable, spec}));
+  start_head();
   for (uint64_t number = 2; number < kPausedNumber; ++number) stage_push(number);
   const ConnectionId paused_connection = stage_push(kPausedNumber);
 
-  std::set<WorkerId> reported_workers;
   for (Duration elapsed{}; elapsed < 1800ms; elapsed += OwnerProber::kInterval) {
     submit_request(client_, allocate_frame(make_header(Operation::kBarrier), 0));
     transport_.advance_time(OwnerProber::kInterval);
@@ -57,12 +70,21 @@ TEST_F(OwnerProberTest, ABarrierProbesFewOfManyWaitingOwnersAndFindsThePausedOne
     for (const auto& probe : probes) {
       if (probe.connection != paused_connection) deliver_frame(probe.connection, encode_message(ClientHeartbeat{}));
     }
-    for (const auto& sent : transport_.take_frames(FrameType::kServerHeartbeat)) {
-      const std::vector<WorkerId> workers = decode_message<ServerHeartbeat>(sent.frame).value().abandoned_workers;
-      reported_workers.insert(workers.begin(), workers.end());
-    }
   }
-  EXPECT_THAT(reported_workers, testing::ElementsAre(WorkerId{kPausedNumber}));
+  EXPECT_THAT(take_reported_workers(), testing::ElementsAre(WorkerId{kPausedNumber}));
+}
+
+TEST_F(OwnerProberTest, WithoutABarrierTheSilenceTimeoutGrowsWithTheClients) {
+  start_head();
+  stage_push(2);
+  for (uint64_t number = 3; number <= 2 * RetryBudget::kUnpacedClientCount; ++number) {
+    deliver_frame(transport_.open_connection({"worker"}, *node_),
+                  encode_message(ClientHello{map_.cluster_id, ClientId{number}}));
+  }
+  transport_.advance_time(2 * kOwnerSilenceTimeout - 1s);
+  EXPECT_THAT(take_reported_workers(), testing::IsEmpty());
+  transport_.advance_time(3s);
+  EXPECT_THAT(take_reported_workers(), testing::ElementsAre(WorkerId{2}));
 }
 
 }  // namespace

@@ -44,6 +44,29 @@ TEST_F(RouteTableTest, ConnectsToASpareAndKeepsTheConnectionThroughItsPromotion)
   EXPECT_EQ(routes_->select_entry_point(routes_->get_route(0)).connection, connection);
 }
 
+TEST_F(RouteTableTest, KeepsAnUnusedConnectionToAFormerMemberUntilTheRangesForgetIt) {
+  map_.ring = {ServerId{1}, ServerId{2}, ServerId{3}};
+  const ClusterMap complete_map = map_;
+  ClusterMap reduced_map = map_;
+  for (RangeConfig& range : reduced_map.ranges) {
+    std::erase(range.members, ServerId{1});
+    range.former_members = {{ServerId{1}, range.epoch}};
+  }
+  create_routes();
+  connect_routes();
+  const ConnectionId connection = transport_.find_connection("s0");
+
+  routes_->adopt_map(reduced_map);
+  EXPECT_THAT(routes_->list_peer_connections(), testing::Not(testing::Contains(connection)));
+  routes_->adopt_map(complete_map);
+  EXPECT_THAT(routes_->list_peer_connections(), testing::Contains(connection));
+  EXPECT_EQ(routes_->select_entry_point(routes_->get_route(0)).connection, connection);
+
+  for (RangeConfig& range : reduced_map.ranges) range.former_members.clear();
+  routes_->adopt_map(reduced_map);
+  EXPECT_FALSE(transport_.connections.contains(connection));
+}
+
 TEST_F(RouteTableTest, AdoptsOtherArcsOfAMapWithTheSameRangeCount) {
   create_routes();
   const RingPosition position = map_.ranges[0].arc.last;

@@ -7,7 +7,8 @@
 
 namespace chainps {
 
-/// Paces what a stalled client sends beside its requests: polls, probes, retries, duplicates and new connections.
+/// Paces what a stalled client sends beside its requests: polls, probes, retries, duplicates, heartbeats and new
+/// connections. Servers stretch the timeout for those heartbeats likewise.
 ///
 /// A fault stalls all clients at once. At fixed intervals, thousands of them would send many times their usual traffic,
 /// so that the cluster could not work off the stall. Each interval therefore grows with the number of clients that the
@@ -19,9 +20,13 @@ class RetryBudget {
   /// The longest poll interval must stay below the lifetime of a map subscription.
   static constexpr int64_t kMaxFactor = 8;
 
+  RetryBudget() = default;
+  explicit RetryBudget(uint64_t client_count) { set_client_count(client_count); }
+
+  /// A lower `count` takes effect by one client per call. An overload breaks connections, and must not end the pacing.
   void set_client_count(uint64_t count) {
-    client_count_ =
-        static_cast<int64_t>(std::clamp<uint64_t>(count, kUnpacedClientCount, kMaxFactor * kUnpacedClientCount));
+    const uint64_t min_count = std::max(client_count_ - 1, kUnpacedClientCount);
+    client_count_ = static_cast<int64_t>(std::clamp<uint64_t>(count, min_count, kMaxFactor * kUnpacedClientCount));
   }
 
   /// Returns `interval`, which suits few clients, for the present number.
