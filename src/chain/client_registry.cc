@@ -22,6 +22,18 @@ void ClientRegistry::add_connection(ConnectionId connection, const ClientHello& 
   publish_event(hello.client, /*is_connected=*/true);
   record_activity(connection);
   if (!hello.coalesce) transport_.set_send_mode(connection, SendMode::kImmediate);
+  stretch_timeouts(connection);
+}
+
+// A server that is briefly starved would otherwise retransmit to thousands of clients, and then disconnect them all.
+void ClientRegistry::stretch_timeouts(ConnectionId new_connection) {
+  if (server_clients_.size() < RetryBudget::kUnpacedClientCount) timeout_factor_ = 1;
+  if (const int64_t factor = RetryBudget(server_clients_.size()).get_factor(); factor > timeout_factor_) {
+    timeout_factor_ = factor;
+    for (const auto& [connection, client] : connections_) transport_.set_timeout_factor(connection, timeout_factor_);
+  } else if (timeout_factor_ > 1) {
+    transport_.set_timeout_factor(new_connection, timeout_factor_);
+  }
 }
 
 void ClientRegistry::remove_connection(ConnectionId connection) {

@@ -109,10 +109,12 @@ class ClientRegistry {
   bool is_backlog_excessive(size_t queued_bytes);
   void publish_event(ClientId client, bool is_connected);
   void erase_client(ClientId client);
+  void stretch_timeouts(ConnectionId new_connection);
 
   Transport& transport_;
   SiblingThreads& siblings_;
   uint32_t thread_index_;
+  uint32_t timeout_factor_ = 1;
   size_t queue_limit_bytes_;
   size_t total_queued_bytes_ = 0;  // An upper bound: the sum at `recount_time_`, plus the replies since then.
   TimePoint recount_time_;

@@ -104,6 +104,10 @@ void ThreadedTransport::set_send_mode(ConnectionId id, SendMode mode) {
   post_to_owner(id, [id, mode](EventLoop& loop) { loop.set_send_mode(id, mode); });
 }
 
+void ThreadedTransport::set_timeout_factor(ConnectionId id, uint32_t factor) {
+  post_to_owner(id, [id, factor](EventLoop& loop) { loop.set_timeout_factor(id, factor); });
+}
+
 void ThreadedTransport::send_frames(ConnectionId id, std::span<Buffer> frames) {
   if (find_helper(id) == nullptr) return loop_.send_frames(id, frames);
   std::vector<Buffer> owned_frames(std::move_iterator(frames.begin()), std::move_iterator(frames.end()));

@@ -31,6 +31,7 @@ class ThreadedTransport final : public Transport {
   void prefetch_address(const Endpoint& endpoint) override { loop_.prefetch_address(endpoint); }
   void close_connection(ConnectionId id) override;
   void set_send_mode(ConnectionId id, SendMode mode) override;
+  void set_timeout_factor(ConnectionId id, uint32_t factor) override;
   void send_frame(ConnectionId id, Buffer frame) override { send_frames(id, {&frame, 1}); }
   void send_frames(ConnectionId id, std::span<Buffer> frames) override;
   void expect_input(ConnectionId id) override;

@@ -32,10 +32,13 @@ class Connection {
 
   void expect_input() { stall_detector_.expect_input(); }
   /// Call it every StallDetector::kCheckInterval while is_waiting_for_peer().
-  [[nodiscard]] bool detect_stall() { return is_open() && stall_detector_.detect_stall(channel_.socket); }
+  [[nodiscard]] bool detect_stall() {
+    return is_open() && stall_detector_.detect_stall(channel_.socket, timeout_factor_);
+  }
   [[nodiscard]] bool is_waiting_for_peer() const { return stall_detector_.is_waiting() || get_queued_bytes() > 0; }
 
   void set_send_mode(SendMode mode);
+  void set_timeout_factor(uint32_t factor);
   [[nodiscard]] bool is_chain_link() const { return send_mode_ == SendMode::kChainLink; }
   [[nodiscard]] bool is_open() const { return channel_.socket.is_open(); }
   [[nodiscard]] size_t get_queued_bytes() const { return queue_.get_byte_count() + channel_.get_unsent_bytes(); }
@@ -54,6 +57,7 @@ class Connection {
   Poller* poller_;
   Channel channel_;
   SendMode send_mode_ = SendMode::kBatched;
+  uint32_t timeout_factor_ = 1;
   bool is_socket_full_ = false;
   StallDetector stall_detector_;
   AcknowledgementPolicy acknowledgements_;

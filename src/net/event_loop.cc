@@ -213,6 +213,10 @@ void EventLoop::close_connection(ConnectionId id) {
   }
 }
 
+void EventLoop::set_timeout_factor(ConnectionId id, uint32_t factor) {
+  if (Connection* connection = find_connection(id)) connection->set_timeout_factor(factor);
+}
+
 void EventLoop::set_send_mode(ConnectionId id, SendMode mode) {
   if (Connection* connection = find_connection(id)) {
     connection->set_send_mode(mode);

@@ -117,6 +117,13 @@ void Socket::close_early_on_exit(int rank) {
   if (copy >= 0) release_close_on_fork_descriptor(std::exchange(descriptor_, copy));
 }
 
+void Socket::slow_retransmissions(uint32_t factor) {
+  constexpr uint32_t kDefaultTimeoutMicroseconds = 200'000;  // Linux refuses more.
+  set_option(IPPROTO_TCP, kTcpRtoMinUsOption,
+             std::min(factor * kMinRetransmissionTimeoutMicroseconds, kDefaultTimeoutMicroseconds));
+  set_option(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 0);
+}
+
 void Socket::delay_acknowledgement() { set_option(IPPROTO_TCP, TCP_QUICKACK, 0); }
 
 void Socket::send_acknowledgement() { set_option(IPPROTO_TCP, TCP_QUICKACK, 1); }

@@ -15,7 +15,7 @@ constexpr size_t kMinBacklogBytes = 16 * kKiB;
 
 }  // namespace
 
-bool StallDetector::detect_stall(const Socket& socket) {
+bool StallDetector::detect_stall(const Socket& socket, uint32_t timeout_factor) {
   // A connection that carries requests and replies needs no system call.
   if (std::exchange(has_recent_input_, false) || !is_waiting()) {
     retransmitting_check_count_ = unanswered_check_count_ = 0;
@@ -27,7 +27,8 @@ bool StallDetector::detect_stall(const Socket& socket) {
   retransmitting_check_count_ = state.is_retransmitting ? retransmitting_check_count_ + 1 : 0;
   unanswered_check_count_ = is_unanswered ? unanswered_check_count_ + 1 : 0;
 
-  const Duration delivery_timeout = std::max(kMinDeliveryTimeout, kRoundTripsPerDeliveryTimeout * state.round_trip);
+  const Duration delivery_timeout =
+      std::max(timeout_factor * kMinDeliveryTimeout, kRoundTripsPerDeliveryTimeout * state.round_trip);
   return std::min(retransmitting_check_count_ * kCheckInterval, state.acknowledgement_age) > delivery_timeout ||
          unanswered_check_count_ * kCheckInterval > kAnswerTimeout + state.round_trip;
 }

@@ -18,7 +18,7 @@ class StallDetector {
   }
 
   [[nodiscard]] bool is_waiting() const { return has_unconfirmed_output_ || expects_input_; }
-  [[nodiscard]] bool detect_stall(const Socket& socket);
+  [[nodiscard]] bool detect_stall(const Socket& socket, uint32_t timeout_factor);
 
  private:
   bool has_unconfirmed_output_ = false;

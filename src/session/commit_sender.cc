@@ -77,6 +77,7 @@ void CommitSender::send_commits() {
   RouteTable& routes = get_router().get_routes();
   const TimePoint now = get_router().get_transport().get_time();
   std::vector<uint32_t> notified_ranges;
+  const Router::Batch batch(get_router());  // With long steps, single requests would be most of the packets.
   for_each_unconfirmed_range(routes, [&](uint32_t range_index, const RangeConfig& range) {
     timer_.fire_within(range.is_lost ? kNoticeTimeout : routes.get_budget().scale_interval(kConfirmationInterval));
     RangeProgress& progress = routes.get_route(range_index).progress;

@@ -54,6 +54,13 @@ RouteTable::RouteTable(Transport& transport, ConnectionHandler& handler, const C
   adopt_map(map);
 }
 
+void RouteTable::set_client_count(uint64_t count) {
+  budget_.set_client_count(count);
+  if (budget_.get_factor() <= timeout_factor_) return;
+  timeout_factor_ = budget_.get_factor();
+  for (const auto& [id, connection] : connections_) transport_.set_timeout_factor(id, timeout_factor_);
+}
+
 void RouteTable::connect_to_all_threads() {
   if (!std::exchange(uses_all_threads_, true)) adopt_map(ClusterMap(map_));
 }
@@ -299,6 +306,7 @@ void RouteTable::send_to_all_peers(const Buffer& frame) {
 ConnectionId RouteTable::open_connection(Peer& peer) {
   const ConnectionId connection = transport_.open_connection(peer.endpoint, handler_);
   if (!hello_.coalesce) transport_.set_send_mode(connection, SendMode::kImmediate);
+  if (timeout_factor_ > 1) transport_.set_timeout_factor(connection, timeout_factor_);
   transport_.send_frame(connection, encode_message(hello_));
   peer.connections.push_back(connection);
   connections_[connection] = {&peer, transport_.get_time()};

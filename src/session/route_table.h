@@ -77,7 +77,6 @@ class RouteTable {
   [[nodiscard]] const ClientHello& get_hello() const { return hello_; }
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   [[nodiscard]] const std::shared_ptr<const RangeIndex>& get_range_index() const { return range_index_; }
-  [[nodiscard]] RetryBudget& get_budget() { return budget_; }
   [[nodiscard]] const RetryBudget& get_budget() const { return budget_; }
   [[nodiscard]] Route& get_route(size_t range_index) { return routes_[range_index]; }
   [[nodiscard]] bool has_connection(ConnectionId connection) const { return connections_.contains(connection); }
@@ -100,6 +99,8 @@ class RouteTable {
   /// Closes the connections to peers that are neither participants, spares nor former members. Most evictions are
   /// brief, and the handshakes of all clients would slow the returning server until it is evicted again.
   void adopt_map(const ClusterMap& map);
+  /// Adapts the budget, and the timeouts of the connections, to the `count` that a server has reported.
+  void set_client_count(uint64_t count);
   /// From now on, sends each request to the thread that holds its range. No connection is closed.
   void connect_to_all_threads();
   /// Prefers the head and the tail, unless `needs_gateway`. If either is silent, chooses another member as a gateway.
@@ -164,6 +165,7 @@ class RouteTable {
   ConnectionHandler& handler_;
   ClientHello hello_;
   RetryBudget budget_;
+  uint32_t timeout_factor_ = 1;  // The highest factor of the budget, since each change costs system calls.
   ClusterMap map_;
   std::shared_ptr<const RangeIndex> range_index_;
   std::vector<Route> routes_;  // Parallel to map_.ranges.

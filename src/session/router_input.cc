@@ -103,7 +103,7 @@ bool Router::handle_reply(ConnectionId connection, const Buffer& frame) {
   if (request == nullptr) return true;
   if (header.client != routes_.get_hello().client || header.operation != request->operation) return false;
   reported_client_count_ = header.client_count;
-  routes_.get_budget().set_client_count(header.client_count);
+  routes_.set_client_count(header.client_count);
   if (header.code != ReplyCode::kOk) return handle_refusal(connection, *request, frame);
 
   if (!is_valid_result(*request, get_body<ReplyHeader>(frame))) return false;

@@ -8,7 +8,7 @@
 namespace chainps {
 
 /// Paces what a stalled client sends beside its requests: polls, probes, retries, duplicates, heartbeats and new
-/// connections. Servers stretch the timeout for those heartbeats likewise.
+/// connections. Both ends likewise stretch the timeouts of those heartbeats and of the connection itself.
 ///
 /// A fault stalls all clients at once. At fixed intervals, thousands of them would send many times their usual traffic,
 /// so that the cluster could not work off the stall. Each interval therefore grows with the number of clients that the

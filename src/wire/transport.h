@@ -90,6 +90,8 @@ class Transport {
   /// Writes what the socket accepts of the queued frames, then closes.
   virtual void close_connection(ConnectionId connection) = 0;
   virtual void set_send_mode(ConnectionId connection, SendMode mode) = 0;
+  /// Multiplies the timeouts after which the transport retransmits, or gives the connection up. See RetryBudget.
+  virtual void set_timeout_factor(ConnectionId /*connection*/, uint32_t /*factor*/) {}
   /// Queues one whole frame without copying it. The caller must not modify the bytes afterwards.
   virtual void send_frame(ConnectionId connection, Buffer frame) = 0;
   /// Like send_frame() for each of `frames`, which it moves. They share a socket write in every SendMode.

@@ -81,6 +81,8 @@ TEST_F(OwnerProberTest, WithoutABarrierTheSilenceTimeoutGrowsWithTheClients) {
     deliver_frame(transport_.open_connection({"worker"}, *node_),
                   encode_message(ClientHello{map_.cluster_id, ClientId{number}}));
   }
+  EXPECT_EQ(transport_.connections.at(client_).timeout_factor, 2U);
+  EXPECT_EQ(transport_.connections.at(successor_).timeout_factor, 1U);
   transport_.advance_time(2 * kOwnerSilenceTimeout - 1s);
   EXPECT_THAT(take_reported_workers(), testing::IsEmpty());
   transport_.advance_time(3s);

@@ -16,6 +16,7 @@ class FakeTransport : public Transport {
     Endpoint endpoint;
     ConnectionHandler* handler = nullptr;
     SendMode mode = SendMode::kBatched;
+    uint32_t timeout_factor = 1;
     size_t queued_bytes = 0;
     bool is_open = false;
     PathStatistics path;
@@ -76,6 +77,7 @@ class FakeTransport : public Transport {
     return connections.emplace(ConnectionId{++last_id_}, Connection{endpoint, &handler}).first->first;
   }
   void close_connection(ConnectionId id) override { connections.erase(id); }
+  void set_timeout_factor(ConnectionId id, uint32_t factor) override { connections.at(id).timeout_factor = factor; }
   void set_send_mode(ConnectionId id, SendMode mode) override { connections.at(id).mode = mode; }
   void send_frame(ConnectionId id, Buffer frame) override {
     frames_.push_back({id, connections.at(id).endpoint.address, std::move(frame)});

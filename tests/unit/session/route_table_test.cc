@@ -67,6 +67,16 @@ TEST_F(RouteTableTest, KeepsAnUnusedConnectionToAFormerMemberUntilTheRangesForge
   EXPECT_FALSE(transport_.connections.contains(connection));
 }
 
+TEST_F(RouteTableTest, ManyClientsStretchTheTimeoutsOfOldAndNewConnections) {
+  create_routes();
+  routes_->connect_group(routes_->get_route(0));
+  routes_->set_client_count(3 * RetryBudget::kUnpacedClientCount);
+  routes_->set_client_count(1);
+  connect_routes();
+  ASSERT_GE(transport_.connections.size(), 3U);
+  for (const auto& [id, connection] : transport_.connections) EXPECT_EQ(connection.timeout_factor, 3U);
+}
+
 TEST_F(RouteTableTest, AdoptsOtherArcsOfAMapWithTheSameRangeCount) {
   create_routes();
   const RingPosition position = map_.ranges[0].arc.last;
