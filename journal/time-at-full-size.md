@@ -4,7 +4,7 @@
 
 1. What do the machines and their network carry, with full rows and with small ones? Eight servers at the full rate per server answer this.
 2. Do 64 servers take 600,000 update messages a second from 2,000 worker processes, through a crash of two neighbours, and where does the time go?
-3. Do 256 servers keep 10,000 sessions training through the loss of a zone, without false evictions?
+3. Do 256 servers keep 10,000 sessions training through the loss of a zone, without false evictions? [No](many-stalled-sessions.md).
 
 ## Method
 
@@ -76,6 +76,7 @@ At a third of the rate (a step every 600 ms, 256 rows, 64 servers), neither skew
 For the 6 s of the cut, steps fell to 260 a second, and the typical server received 29,000 packets a second instead of 10,000, nearly without payload. In the first attempt's cut, a live server with 60% stolen was evicted.
 While a barrier waits, each head probed every worker that had a staged fragment and had been silent for 100 ms, to find the paused ones. Once calls take longer than that, this is every worker at every server,
 and each probe costs three messages. That lengthens the calls for which the barrier waits. Any `sync()` does the same.
+A thread now sends at most 32 probes per 100 ms, to the longest silences first. The price: it finds 320 paused workers a second, not all at once.
 
 ### Slow machines use up the spares
 
