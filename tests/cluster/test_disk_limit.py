@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import itertools
 import re
 import signal
 import time
@@ -117,6 +116,17 @@ def check_rows(cluster, ids=IDS, value=1):
 def stop_servers(cluster, stop_signal, names, timeout_s=TIMEOUT_S):
     cluster.signal_nodes(stop_signal, *names)
     assert [cluster.processes[name].wait(timeout_s) for name in names] == [0] * len(names)
+
+
+def stop_servers_in_one_map(cluster):
+    """A manager that saw one stop before the others would remove that server from its chains."""
+    for name in cluster.managers:
+        cluster.processes[name].send_signal(signal.SIGSTOP)
+    stop_servers(cluster, signal.SIGINT, cluster.servers)
+    for name in cluster.managers:
+        cluster.processes[name].send_signal(signal.SIGCONT)
+    status = cluster.wait_for_status(lambda status: list_servers(status, "stopped") == cluster.servers)
+    assert {len(entry["members"]) for entry in status["ranges"]} == {3}
 
 
 def check_no_write_failed(cluster):
@@ -431,28 +441,22 @@ def test_range_that_no_other_disk_can_take_is_saved_by_its_members(namespace_clu
 def test_removal_needs_no_accepted_loss_for_a_rebuilt_range(namespace_cluster):
     cluster = namespace_cluster
     start_on_disks(cluster)
-    stop_servers(cluster, signal.SIGINT, cluster.servers)
-    # A server that stops a moment before the others leaves its chains, whose last two members must not both stay away.
-    status = cluster.wait_for_status(lambda status: len(list_servers(status, "stopped")) == 6)
-    names = {server["id"]: server["name"] for server in status["servers"]}
-    chains = [{names[member] for member in entry["members"]} for entry in status["ranges"]]
-    neighbours = map(set, itertools.pairwise(names[server] for server in status["ring"]))
-    absent_names = next(pair for pair in neighbours if not any(chain <= pair for chain in chains))
-    cluster.start_nodes(*set(cluster.servers) - absent_names)
+    stop_servers_in_one_map(cluster)
+    cluster.start_nodes(*cluster.servers[2:])
 
     def are_rebuilds_complete(status):
         is_rebuilt = ["rebuilt on" in entry["stall_reason"] for entry in status["ranges"] if entry["stall_reason"]]
         return len(list_servers(status, "serving")) == 4 and any(is_rebuilt) and all(is_rebuilt)
 
     cluster.wait_for_status(are_rebuilds_complete)
-    cluster.run_command("remove", *absent_names)
+    cluster.run_command("remove", *cluster.servers[:2])
     check_rows(cluster)
 
 
 def test_removal_is_refused_for_a_range_that_only_stopped_servers_have(namespace_cluster):
     cluster = namespace_cluster
     start_on_disks(cluster)
-    stop_servers(cluster, signal.SIGINT, cluster.servers)
+    stop_servers_in_one_map(cluster)
     cluster.start_nodes(*cluster.servers[4:])
     wait_until(lambda: "start or remove the stopped ones" in str(cluster.get_status()))
     assert "--accept-data-loss" in get_error("remove", "--cluster", cluster.file, *cluster.servers[:4])
