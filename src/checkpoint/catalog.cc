@@ -18,6 +18,8 @@ constexpr ptrdiff_t kMaxUnsavedEntryCount = 30;
 /// A swap sends the record twice, and etcd accepts requests of 1.5 MiB.
 constexpr size_t kMaxCatalogBytes = 256 * kKiB;
 constexpr size_t kMaxErrorLength = 1000;
+/// A rollback that has not replaced its cluster after this long has been interrupted.
+constexpr int64_t kMaxRollbackS = 86'400;
 
 bool is_periodic(const CatalogEntry& entry) { return entry.origin == CheckpointOrigin::kPeriodic; }
 
@@ -150,11 +152,28 @@ void CheckpointCatalog::add_latest_entry() {
 }
 
 void CheckpointCatalog::record_start(const std::string& directory) {
-  if (find_element(checkpoints, directory, &CatalogEntry::directory) == nullptr) checkpoints.push_back({directory});
+  if (find_element(checkpoints, directory, &CatalogEntry::directory) != nullptr) return;
+  checkpoints.push_back({directory});
+  heartbeat_count = 0;
   // Only here, because the directories of those that a save has expired are removed after it.
-  const auto is_unsaved = std::not_fn(&CatalogEntry::is_saved);
-  while (std::ranges::count_if(checkpoints, is_unsaved) > kMaxUnsavedEntryCount)
-    checkpoints.erase(std::ranges::find_if(checkpoints, is_unsaved));
+  const auto is_obsolete = [](const CatalogEntry& entry) {
+    return !entry.is_saved() && (is_periodic(entry) || entry.state != kStarted);
+  };
+  while (std::ranges::count_if(checkpoints, is_obsolete) > kMaxUnsavedEntryCount)
+    checkpoints.erase(std::ranges::find_if(checkpoints, is_obsolete));
+  limit_size();
+}
+
+void CheckpointCatalog::record_heartbeat(const std::string& directory, std::optional<uint64_t> count) {
+  if (const CatalogEntry* last = find_last_periodic(); last != nullptr && last->directory == directory)
+    heartbeat_count = count;
+}
+
+void CheckpointCatalog::record_temporary(const std::string& directory, ClusterId cluster_id, int64_t unix_time_s) {
+  replace_entry(*this, {.directory = directory,
+                        .origin = CheckpointOrigin::kTemporary,
+                        .unix_time_s = unix_time_s,
+                        .cluster_id = cluster_id});
   limit_size();
 }
 
@@ -188,6 +207,12 @@ Status CheckpointCatalog::record_saved(const std::string& directory, CheckpointO
   for (const RangeFile& file : manifest.ranges | std::views::join) {
     if (!may_have_left(file))
       std::erase_if(released_servers, [&](const ServerRelease& release) { return release.server == file.server; });
+  }
+  // Invariant: a temporary checkpoint outlasts its rollback. A cluster saves a checkpoint only once it is fully loaded.
+  for (CatalogEntry& other : checkpoints) {
+    if (other.origin == CheckpointOrigin::kTemporary &&
+        (other.cluster_id != manifest.source.cluster_id || manifest.unix_time_s > other.unix_time_s + kMaxRollbackS))
+      other.state = kExpired;
   }
   CatalogEntry entry = make_saved_entry(directory, origin, manifest);
   if (!is_shared) entry.holders = list_writers(manifest);

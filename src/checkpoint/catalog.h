@@ -13,12 +13,14 @@
 namespace chainps {
 
 enum class CheckpointOrigin : uint32_t {
-  kPeriodic = 0,  // The managers remove it once it has expired. They never remove another.
+  kPeriodic = 0,  // The managers remove it once it has expired. They remove no other saved one.
   kManual = 1,
-  kRestored = 2,  // The catalog did not list it before a restore.
+  kRestored = 2,   // The catalog did not list it before a restore.
+  kTemporary = 3,  // Of a rollback. It never counts as saved.
 };
 
-inline constexpr std::array<std::string_view, 3> kCheckpointOriginNames = {"periodic", "manual", "restored"};
+inline constexpr std::array<std::string_view, 4> kCheckpointOriginNames = {"periodic", "manual", "restored",
+                                                                           "temporary"};
 
 struct CatalogEntry {
   enum class State : uint32_t { kStarted = 0, kFailed = 1, kSaved = 2, kExpired = 3 };
@@ -66,6 +68,8 @@ struct CheckpointCatalog {
   int64_t latest_unix_time_s = 0;
   /// Invariant: no saved checkpoint has the last copy of a file on these drained servers, so they may exit for good.
   std::vector<ServerRelease> released_servers;
+  /// Set, and changing, while a manager works on the last periodic checkpoint. See PeriodicTimer.
+  std::optional<uint64_t> heartbeat_count;
 
   static constexpr std::array kEarlierFieldCounts = {3, 3, 3};
 
@@ -79,13 +83,17 @@ struct CheckpointCatalog {
   [[nodiscard]] std::vector<const CatalogEntry*> list_chain(const CatalogEntry& entry) const;
   /// Returns the last periodic checkpoint, if the next is to be an increment on it.
   [[nodiscard]] const CatalogEntry* find_periodic_parent(uint32_t max_increment_count) const;
-  /// Returns the directories of the periodic checkpoints that have failed or expired, except what a restore needs.
+  /// Returns the directories of the checkpoints that have failed or expired, except what a restore needs.
   [[nodiscard]] std::vector<std::string> list_obsolete_directories(const std::string& restore_location = {}) const;
 
   /// Call it after decoding. Earlier releases kept a restored checkpoint only in `latest_directory`.
   void add_latest_entry();
   /// Begins a periodic checkpoint.
   void record_start(const std::string& directory);
+  /// Nullopt ends the work on the periodic checkpoint in `directory`. Does nothing once a later one has begun.
+  void record_heartbeat(const std::string& directory, std::optional<uint64_t> count);
+  /// Precedes the temporary checkpoint of a rollback, so that the managers remove it if the command is interrupted.
+  void record_temporary(const std::string& directory, ClusterId cluster_id, int64_t unix_time_s);
   void record_failure(const std::string& directory, const std::string& error);
   /// Adds a manual checkpoint, or ends a periodic one, which expires all earlier periodic ones but the retained.
   /// Returns kConflict, and changes nothing, if some range is only on servers that were released since it began, or

@@ -92,9 +92,8 @@ struct FileResponse {
   Status status;
   bool is_done = false;  // Until then, repeat the request.
   std::vector<std::byte> bytes;
-  std::vector<std::string> names;      // ListFilesRequest: the manifest and the range files, sorted.
-  bool is_writing_checkpoint = false;  // ListFilesRequest: to any directory.
-  uint64_t progress_bytes = 0;         // KeepFileRequest: read or downloaded so far.
+  std::vector<std::string> names;  // ListFilesRequest: the manifest and the range files, sorted.
+  uint64_t progress_bytes = 0;     // KeepFileRequest: read or downloaded so far.
 };
 
 }  // namespace chainps

@@ -3,27 +3,15 @@
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
-#include "checkpoint/file_calls.h"
 #include "checkpoint_tools/remote_files.h"
-#include "net/event_loop.h"
 #include "os/polling.h"
-#include "wire/codec.h"
 
 namespace chainps {
 namespace {
 
 using enum CatalogEntry::State;
 
-constexpr Duration kMaxDelayAfterFailure = 1min;
 constexpr Duration kOutcomeRetryDelay = 200ms;
-// While the managers need a checkpoint: the delay after one was saved, in which they notice it, and after any other.
-constexpr Duration kUrgentDelayAfterSuccess = 1s;
-constexpr Duration kUrgentRetryDelay = 5s;
-
-CatalogEntry get_last_periodic_state(const CheckpointCatalog& catalog) {
-  const CatalogEntry* entry = catalog.find_last_periodic();
-  return entry != nullptr ? CatalogEntry{entry->directory, entry->state} : CatalogEntry{.state = kSaved};
-}
 
 bool is_in_directory(const std::filesystem::path& checkpoint, const std::filesystem::path& directory) {
   std::error_code error;
@@ -69,6 +57,12 @@ std::optional<CheckpointParent> choose_periodic_parent(const ClusterFile& cluste
 /// Takes the checkpoint whose start the catalog has, records its outcome, and removes the obsolete checkpoints.
 Status complete_checkpoint(const ClusterFile& cluster, CatalogStore& store, CheckpointCatalog catalog,
                            const std::string& directory, const std::stop_token& stop_token, Duration timeout) {
+  const auto send_heartbeat = [&, count = uint64_t{0}](const std::stop_token&) mutable {
+    ++count;
+    store.update_catalog([&](CheckpointCatalog& value) { value.record_heartbeat(directory, count); });
+  };
+  std::optional heartbeat =
+      start_polling_thread("report a running checkpoint", send_heartbeat, PeriodicTimer::kHeartbeatInterval);
   Status status;
   std::optional<Manifest> manifest;
   try {
@@ -94,6 +88,12 @@ Status complete_checkpoint(const ClusterFile& cluster, CatalogStore& store, Chec
     }
   }
   if (!stop_token.stop_requested()) remove_obsolete_checkpoints(cluster, store, catalog);
+  heartbeat.reset();
+  try {
+    store.update_catalog([&](CheckpointCatalog& value) { value.record_heartbeat(directory, std::nullopt); });
+  } catch (const Error& error) {  // That only delays the next one.
+    write_warning("cannot report the end of checkpoint {:?}: {}", directory, error.what());
+  }
   // Only a saved checkpoint that began later expires this one. That removes its files, and holds all that it would.
   const CatalogEntry* entry = find_element(catalog.checkpoints, directory, &CatalogEntry::directory);
   if (entry != nullptr && entry->state == kExpired) return {};
@@ -122,45 +122,26 @@ void CheckpointScheduler::poll_catalog(const std::stop_token& stop_token) {
       relocate_checkpoints(value, cluster_.checkpoint_directory);
   });
   has_relocated_ = true;
-  const CatalogEntry last_entry = get_last_periodic_state(catalog);
-  if (std::exchange(last_entry_, last_entry) != last_entry) change_time_ = TimePoint::clock::now();
+  timer_.observe_catalog(catalog, TimePoint::clock::now());
 
   const auto has_own_start = [&] {
     const CatalogEntry* own = find_element(catalog.checkpoints, unconfirmed_directory_, &CatalogEntry::directory);
     return own != nullptr && own->state == kStarted;
   };
   if (!has_own_start()) {
-    if (!is_checkpoint_due(query_status_())) return;
+    const StatusResponse status = query_status_();
+    if (status.map.ranges.empty() || !status.worker_refusal.empty() ||
+        !timer_.is_due(TimePoint::clock::now(), status.needs_checkpoint))
+      return;
     unconfirmed_directory_ = make_automatic_checkpoint_path(cluster_);
     catalog = store_.update_catalog([&](CheckpointCatalog& value) {
-      if (get_last_periodic_state(value) == last_entry) value.record_start(unconfirmed_directory_);
+      if (timer_.is_current(value)) value.record_start(unconfirmed_directory_);
     });
     if (!has_own_start()) return;
   }
   const std::string directory = std::exchange(unconfirmed_directory_, {});
   const Status status = complete_checkpoint(cluster_, store_, catalog, directory, stop_token, kCheckpointTimeout);
   if (!status.is_ok()) write_error("cannot save checkpoint {:?}: {}", directory, status.message);
-}
-
-bool CheckpointScheduler::is_checkpoint_due(const StatusResponse& status) const {
-  if (status.map.ranges.empty() || !status.worker_refusal.empty()) return false;
-  const Duration elapsed = TimePoint::clock::now() - change_time_;
-  if (const Duration interval = cluster_.checkpoint_interval_s * 1s; interval > 0s) {
-    if (elapsed >= (last_entry_.state == kFailed ? std::min(interval, kMaxDelayAfterFailure) : interval)) return true;
-  }
-  if (!status.needs_checkpoint) return false;
-  if (elapsed < (last_entry_.is_saved() ? kUrgentDelayAfterSuccess : kUrgentRetryDelay)) return false;
-  return last_entry_.state != kStarted || !is_checkpoint_running(status);  // Its manager may have crashed.
-}
-
-// Every serving server takes part in a checkpoint, so any can tell.
-bool CheckpointScheduler::is_checkpoint_running(const StatusResponse& status) const {
-  const ServerRecord* server = find_element(status.map.servers, ServerState::kServing, &ServerRecord::state);
-  if (server == nullptr) return false;
-  EventLoop loop(cluster_.read_credentials());
-  FileCall call{server->info, encode_message(ListFilesRequest{last_entry_.directory})};
-  for (const FileCallBatch batch(loop, {&call, 1}, kUrgentRetryDelay); !batch.is_done();) loop.run_iteration(100ms);
-  return call.response.is_writing_checkpoint;
 }
 
 }  // namespace chainps

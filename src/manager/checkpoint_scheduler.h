@@ -3,6 +3,7 @@
 #include <functional>
 #include <thread>
 
+#include "checkpoint/periodic_timer.h"
 #include "checkpoint_tools/save.h"
 #include "manager/catalog_store.h"
 
@@ -12,8 +13,8 @@ namespace chainps {
 void take_periodic_checkpoint(const ClusterFile& cluster, const std::string& directory,
                               const std::stop_token& stop_token, Duration timeout = kCheckpointTimeout);
 
-/// Takes the periodic checkpoints, on its own thread. Every manager has one, and there is no leader: once the last
-/// periodic entry of the catalog has been unchanged for the interval, whichever first appends one takes the checkpoint.
+/// Takes the periodic checkpoints, on its own thread. Every manager has one, and there is no leader: once the
+/// next is due, whichever first appends its entry to the catalog takes it.
 class CheckpointScheduler {
  public:
   /// Returns the manager's status. Called on the scheduler's thread.
@@ -23,15 +24,12 @@ class CheckpointScheduler {
 
  private:
   void poll_catalog(const std::stop_token& stop_token);
-  [[nodiscard]] bool is_checkpoint_due(const StatusResponse& status) const;
-  [[nodiscard]] bool is_checkpoint_running(const StatusResponse& status) const;
 
   ClusterFile cluster_;
   CatalogStore& store_;
   StatusQuery query_status_;
   bool has_relocated_ = false;
-  CatalogEntry last_entry_;  // Only its directory and state.
-  TimePoint change_time_ = TimePoint::clock::now();
+  PeriodicTimer timer_{cluster_.checkpoint_interval_s * 1s};
   std::string unconfirmed_directory_;  // Of the last start, which etcd may have applied without confirming it.
   std::jthread thread_;
 };

@@ -56,7 +56,7 @@ class RestoreSubmission {
       verify_checkpoint();
       check_catalog_entry(etcd);
     }
-    if (options_.select_kept_tables) save_kept_tables();
+    if (options_.select_kept_tables) save_kept_tables(etcd);
     request_.id = generate_random_id();
     find_live_servers();
     wait_for_requested_servers();
@@ -123,12 +123,16 @@ class RestoreSubmission {
     row_counts_ = verifier_->verify_files();
   }
 
-  void save_kept_tables() {
+  void save_kept_tables(EtcdClient& etcd) {
     request_.skipped_tables = options_.select_kept_tables(request_.tables);
     std::erase_if(request_.tables,
                   [this](const TableRecord& table) { return contains_value(request_.skipped_tables, table.id); });
     const std::filesystem::path location =
         cluster_.checkpoint_directory / fmt::format("rollback-{:016x}", generate_random_id());
+    const ClusterId cluster_id = decode_stored_map(etcd.read_record(kMapKey)).map.cluster_id;
+    update_record<CheckpointCatalog>(etcd, CheckpointCatalog::kKey, [&](CheckpointCatalog& catalog) {
+      catalog.record_temporary(resolve_location(location.native()), cluster_id, get_unix_time_s());
+    });
     const Manifest current = write_checkpoint(cluster_, location, options_.timeout);
     KeptTables& kept = request_.kept_tables.emplace(
         KeptTables{resolve_location(location.native()), current.id, static_cast<PartIndex>(current.ranges.size())});

@@ -87,6 +87,20 @@ TEST(CheckpointCatalog, KeepsThePeriodicAncestorsOfAManualIncrementAlsoAfterForg
   EXPECT_THAT(catalog.list_obsolete_directories(), ElementsAre("/4", "/5"));
 }
 
+TEST(CheckpointCatalog, TheTemporaryCheckpointOfARollbackExpiresOnceAnotherClusterSavesOrAfterADay) {
+  CheckpointCatalog catalog;
+  catalog.record_temporary("/replaced", ClusterId{7}, 0);
+  catalog.record_temporary("/running", ClusterId{}, 0);
+  EXPECT_THAT(catalog.list_obsolete_directories(), IsEmpty());
+  save_in_catalog(catalog, "/1", kPeriodic, 1);
+  EXPECT_THAT(list_saved_directories(catalog), ElementsAre("/1"));
+  EXPECT_THAT(catalog.list_obsolete_directories(), ElementsAre("/replaced"));
+  for (uint64_t id = 2; id < 50; ++id) save_in_catalog(catalog, fmt::format("/{}", id), kPeriodic, id);
+  EXPECT_THAT(catalog.list_obsolete_directories(), testing::Not(testing::Contains("/running")));
+  save_in_catalog(catalog, "/late", kPeriodic, 90'000);
+  EXPECT_THAT(catalog.list_obsolete_directories(), testing::Contains("/running"));
+}
+
 TEST(CheckpointCatalog, KeepsAPinnedCheckpointUntilItIsUnpinned) {
   CheckpointCatalog catalog;
   save_in_catalog(catalog, "/1", kPeriodic, 1);
