@@ -18,15 +18,28 @@ Manifest CheckpointChain::read_manifest(const std::string& location) const {
   return decode_manifest_file(read_all_bytes(open_file_(file)), file.get_path());
 }
 
+CheckpointChain::Checkpoint CheckpointChain::read_parent(const Checkpoint& child) const {
+  const CheckpointParent& parent = child.manifest.parent.value();
+  const std::string location = parent.resolve_location(child.location);
+  try {
+    return {location, read_manifest(location)};
+  } catch (const Error& error) {
+    if (error.get_code() != StatusCode::kNotFound || location == parent.location || !location.starts_with('/')) throw;
+  }
+  // The child's path may end with "." or a symbolic link.
+  const std::string physical_location = fmt::format("{}/../{}", child.location, parent.location);
+  return {physical_location, read_manifest(physical_location)};
+}
+
 const std::vector<CheckpointChain::Checkpoint>& CheckpointChain::get_ancestors() const {
   const std::scoped_lock lock(mutex_);
   if (!ancestors_.empty()) return ancestors_;
   std::vector<Checkpoint> ancestors;
   std::set ids{own_.manifest.id};
   for (const Checkpoint* child = &own_; child->manifest.parent; child = &ancestors.back()) {
-    Checkpoint parent{child->manifest.parent->resolve_location(child->location)};
+    Checkpoint parent;
     try {
-      parent.manifest = read_manifest(parent.location);
+      parent = read_parent(*child);
     } catch (const Error& error) {
       throw_error(error.get_code(), "{:?} is an increment and needs its parent: {}", child->location, error.what());
     }

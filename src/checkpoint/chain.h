@@ -36,6 +36,7 @@ class CheckpointChain {
   };
 
   [[nodiscard]] Manifest read_manifest(const std::string& location) const;
+  [[nodiscard]] Checkpoint read_parent(const Checkpoint& child) const;
   [[nodiscard]] const std::vector<Checkpoint>& get_ancestors() const;
   [[nodiscard]] RangeReader open_file(const Checkpoint& checkpoint, const RangeFile& file) const;
   [[nodiscard]] RangeReader open_first_copy(const Checkpoint& checkpoint, const std::vector<RangeFile>& copies) const;

@@ -36,7 +36,8 @@ def test_a_chain_is_small_restores_exactly_and_needs_its_parents(cluster, tmp_pa
     assert all(entry["bytes"] <= entries[0]["bytes"] / 50 for entry in entries[1:])
 
     shutil.copytree(chain, tmp_path / "copy")
-    cluster.run_command("restore", tmp_path / "copy" / "2", "--ranges", 3)
+    (tmp_path / "latest").symlink_to("copy/2")
+    cluster.run_command("restore", tmp_path / "latest", "--ranges", 3)
     assert (read_table(cluster) == expected).all()
     cluster.run_command("checkpoint", "--output", chain / "3", "--parent", chain / "2")
     assert list_checkpoints(cluster)[-1]["parent"] is None

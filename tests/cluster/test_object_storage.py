@@ -115,6 +115,8 @@ def test_checkpoint_export_and_import_survive_faults_of_the_store(fault_proxy, c
     assert [entry["files"] for entry in list_checkpoints(cluster)] == ["present"]
     assert not any(faults.values()), faults
     run_chainps("export", location, "--output", f"{BUCKET_URL}/exported")
+    for snapshot in (chainps.open_checkpoint(location), chainps.open_export(f"{BUCKET_URL}/exported")):
+        assert (snapshot.get_table("large").pull(LARGE_IDS) == LARGE_VALUES).all()
     with chainps.connect(cluster.file) as client:
         client.drop_table("large")
     cluster.run_command("import", f"{BUCKET_URL}/exported")
