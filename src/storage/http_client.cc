@@ -107,7 +107,7 @@ class HttpClient::Connection {
       asio::ip::tcp::endpoint endpoint;
       std::memcpy(endpoint.data(), address.get(), address.size);
       const int descriptor = socket(address.get()->sa_family, SOCK_STREAM | SOCK_CLOEXEC, 0);
-      socket_.close(error);
+      socket_.close();
       if (descriptor < 0) {
         error.assign(errno, boost::system::system_category());
         continue;

@@ -71,7 +71,7 @@ class S3Context {
     const AwsEnvironment environment = read_aws_environment();
     const std::scoped_lock lock(mutex);
     // Closing the parent's connections would remove them from its epoll instances.
-    if (context && context->pid_ != getpid()) std::ignore = new std::shared_ptr(std::move(context));
+    if (context && context->pid_ != getpid()) std::ignore = new std::shared_ptr(std::exchange(context, nullptr));
     if (!context || context->environment_ != environment) context = std::make_shared<S3Context>(environment);
     return context;
   }
