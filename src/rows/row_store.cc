@@ -94,10 +94,13 @@ void RowStore::obtain_records(std::span<const uint64_t> ids, ObtainedRecord* rec
     insertions[index] = {position, &get_partition(position)};
     prefetch_bytes(insertions[index].rows, kCacheLineBytes + 1);
   }
+  // The records of a copy follow each other in one partition, so each insertion prefetches for a later one.
+  constexpr size_t kSequentialPrefetchBytes = 3 * kKiB;
+  const bool is_sequential = insertions.size() > 1 && insertions.front().rows == insertions.back().rows;
   for (auto& [position, rows, bucket] : insertions) {
     bucket = rows->get_buckets().get_home_bucket(position);
     __builtin_prefetch(bucket);
-    if (rows->get_row_count() > 0) rows->prefetch_end();
+    if (!is_sequential && rows->get_row_count() > 0) rows->prefetch_end();
   }
   for (size_t index = 0; index < ids.size(); ++index) {
     const auto& [position, rows, bucket] = insertions[index];
@@ -111,6 +114,8 @@ void RowStore::obtain_records(std::span<const uint64_t> ids, ObtainedRecord* rec
     }
     records[index] = result;
     if (!result.is_new) continue;
+    if (is_sequential)
+      prefetch_bytes(result.record + kSequentialPrefetchBytes, std::min(record_bytes_, kSequentialPrefetchBytes));
     ++row_count_;
     rows->set_version(++last_version_);
   }
