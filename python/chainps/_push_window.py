@@ -109,6 +109,8 @@ class PushWindow:
     offset: int = 0  # Of the last push or write.
     _previous_offset: int = 0
     _is_new_push: bool = False  # Whether the last admitted push has advanced `offset`.
+    _table_ids: set[int] = dataclasses.field(default_factory=set)  # Of the last admitted push.
+    _invalid_offset: int | None = None  # Of the last admitted push, if its values were refused.
 
     @property
     def applied_offset(self) -> int:
@@ -132,17 +134,23 @@ class PushWindow:
 
     def admit_push(self, pushes: list["_native.Push"], step: int | None, timeout: float | None, is_write: bool) -> bool:
         """Returns whether to send `pushes`, after it has removed their applied parts and added their job step."""
-        self.check_push(_list_table_ids(pushes))
+        self.check_push(table_ids := _list_table_ids(pushes))
         self._is_new_push = False
-        if not all(np.isfinite(decode_values(push[2])).all() for push in pushes):
-            return True  # The client refuses it, also in a repeated batch, so it has no job step.
-        if (job_step := self.recorder.find_retried_job_step(step)) is None:
+        job_step = self.recorder.find_retried_job_step(step)
+        is_finite = all(np.isfinite(decode_values(push[2])).all() for push in pushes)
+        if not is_finite and (is_write or job_step is not None):
+            return True  # The client refuses it, and it would shift no later push.
+        if job_step is None:
             failed_push = self.recorder.await_last_push(timeout)
+            is_replacement = self._invalid_offset == self.offset and self._table_ids == table_ids
             # A retry keeps its job step, because a restarted process may need no retry.
-            if failed_push is not None and self._is_retry(failed_push, pushes):
+            if is_replacement or (failed_push is not None and self._is_retry(failed_push, pushes)):
                 self.offset = self._previous_offset
             self._advance_offset(is_write)
-            self._is_new_push = True
+            self._is_new_push, self._table_ids, self._invalid_offset = True, table_ids, None
+            if not is_finite:
+                self.mark_invalid_push()
+                return True  # The client refuses it, also in a repeated batch.
             if self.offset <= self.applied_offset and not self._select_unapplied_parts(pushes):
                 return False
             if self.recorder.is_last_step(step):  # The client would take the push for a retry, and apply nothing.
@@ -155,6 +163,14 @@ class PushWindow:
         pushes[:] = self._select_unapplied_parts(pushes)
         self.recorder.add_assignment(pushes, job_step, step)
         return True
+
+    def mark_invalid_push(self) -> None:
+        """Lets a replacement with the same tables take the job step of the last push, whose values were refused.
+
+        Invariant: no other push takes it. A repeated batch may see no refusal, and would then number that push anew.
+        """
+        if self._is_new_push:
+            self._invalid_offset = self.offset
 
     def release_refused_push(self) -> None:
         """Returns the job step of a push that was not submitted. A repeated batch would not make it."""

@@ -596,10 +596,10 @@ class Client:
         try:
             return run_push(send)
         except (ConflictError, InvalidArgumentError) as error:
-            # A rank's invalid values take no job step, so the shared step that they fail takes none on any rank.
-            is_refused = isinstance(error, ConflictError) or self.ranks_per_session > 1
-            if is_refused and (window := self._get_push_window()):
+            if (window := self._get_push_window()) and isinstance(error, ConflictError):
                 window.release_refused_push()
+            elif window:
+                window.mark_invalid_push()
             raise
 
     def _send_write(self, *parts: "_native.Push", has_job_step: bool) -> None:

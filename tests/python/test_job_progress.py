@@ -245,6 +245,19 @@ def test_skipping_an_invalid_push_does_not_repeat_the_next(cluster, name):
     assert read_counts(cluster, name, 1) == [1]
 
 
+@pytest.mark.parametrize("repeated_gradient", [np.nan, -1])
+def test_push_to_another_table_after_an_invalid_one_is_applied_once(cluster, name, repeated_gradient):
+    for gradient in (np.nan, repeated_gradient):
+        with cluster.connect(name) as client:
+            table, log = create_counters(client, name), create_counters(client, f"{name} log")
+            for _ in resume(client, {}).iterate_batches(BATCHES):
+                with contextlib.suppress(chainps.InvalidArgumentError):
+                    table.push([0], [[gradient]])
+                log.push([0], [[-1]])
+                break
+    assert read_counts(cluster, f"{name} log", 1) == [1]
+
+
 def test_retry_that_the_client_refuses_takes_no_job_step(cluster, name):
     for is_restart in (False, True):
         with cluster.connect(name) as client:

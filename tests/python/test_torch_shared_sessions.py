@@ -1,5 +1,6 @@
 """chainps.torch and its jobs with `ranks_per_session`."""
 
+import contextlib
 import copy
 
 import pytest
@@ -140,6 +141,25 @@ def test_step_that_a_nan_has_failed_takes_no_job_step_on_any_rank(run_ranks, clu
     for stop_iteration in (1, None):
         run_ranks(replace_invalid_gradient, name, stop_iteration)
     assert read_counts(cluster, name, BATCH_COUNT) == [1] * BATCH_COUNT
+
+
+def skip_large_gradient(anonymous_client, rank, name, stop_iteration):
+    with connect_shared(anonymous_client, rank, name) as client:
+        table = client.create_table(name, 1, chainps.SGD(1, max_gradient_norm=10))
+        log = client.create_table(f"{name} log", 1, chainps.SGD(1))
+        for iteration, batch in enumerate(resume(client, {}, name=name).iterate_batches(range(BATCH_COUNT))):
+            with contextlib.suppress(chainps.InvalidArgumentError):
+                table.push([batch], [[100 if rank == 0 else -1]])
+            log.push([batch], [[-1]])
+            if iteration == stop_iteration:
+                return
+
+
+def test_push_after_a_step_above_max_gradient_norm_is_applied_once(run_ranks, cluster, name):
+    for stop_iteration in (1, None):
+        run_ranks(skip_large_gradient, name, stop_iteration)
+    assert read_counts(cluster, name, BATCH_COUNT) == [0] * BATCH_COUNT
+    assert read_counts(cluster, f"{name} log", BATCH_COUNT) == [1] * BATCH_COUNT
 
 
 def enter_join(anonymous_client, rank, name):
