@@ -69,10 +69,10 @@ void RowLookup::find_candidates(RowPrefetcher& prefetcher) {
   std::array<Probe, kCapacity> pending;
   size_t pending_count = 0;
   const size_t initial_prefetch_count = 2 * runs_[0].slice_row_count;
-  for (uint16_t run_index = 0; run_index < run_count_; ++run_index) {
+  for (size_t run_index = 0; run_index < run_count_; ++run_index) {
     const Run& run = runs_[run_index];
     for (size_t index = run.offset, end = run.offset + run.id_count; index < end; ++index) {
-      pending[pending_count] = {static_cast<uint16_t>(index), run_index};
+      pending[pending_count] = {static_cast<uint16_t>(index), static_cast<uint16_t>(run_index)};
       pending_count += match_bucket(index) ? 1 : 0;
       if (index < initial_prefetch_count) prefetcher.prefetch_next_row();
     }
