@@ -40,3 +40,17 @@ capacity that the backlog needs. The last variant saves about a second, but doub
 - Chain the second joiner behind the first, which halves a sole member's forwarding and copying ([copy-rate.md](copy-rate.md#two-crashes-near-capacity)).
 - The cost of a request cannot fall further under a backlog: links already write 40 KiB at a time, and larger batches [gain nothing](step-path.md#attempts).
 - A slow server is evicted only after 1 to 2 s of evidence, so that case cannot meet 2 s without a faster verdict. It was not measured again, nor were two copies over limited links.
+
+## A later measurement
+
+Alternating runs on a Zen 3 machine whose host withheld CPU time in five of six. No code had been changed for these cases, and no run had a violation.
+
+| | 3d58bc7 | b50d5d4 |
+|---|---|---|
+| CPU seconds withheld | 14, 221, 198 | 246, 283, 164 |
+| `crash_near_capacity.py --capacity-interval-ms 151`: catch-up, s | 4.4, 9.1, 6.2 | 8.8, 8.5, 9.8 |
+| Its repair, s | 2.0, 2.1, 2.1 | 2.2, 2.3, 2.3 |
+| `limited_copy.py --scale 2 --failures 2`: push p99 during the copy, ms | 46, 1,118, 344 | 1,008, 2,204, 975 |
+
+The run with 2,204 ms also evicted a third server. The later commit had no undisturbed run, so this neither shows nor excludes a regression. The goal is out of reach while a repair takes 2 s: four servers carry 80% of the
+capacity of six meanwhile, so the backlog is at least 0.3 s when the repair ends, and needs over a second more. A joiner that served as a gateway would restore part of that capacity.

@@ -3,7 +3,16 @@
 ## Problem
 
 With a few large trainers a server core did as many rows as 3d58bc7, against a goal of twice in float32 and three times with bfloat16.
-The servers had never been profiled under that load.
+The servers had never been profiled under that load. **Both goals are missed: the result is 1.2 and 1.7 times.**
+
+`large_trainer.py --trainers 8 --ids 104000 --table-rows 100000 --seconds 2.5 --threads 1`, alternately on an idle Zen 3 machine, with saturated servers:
+
+| | 3d58bc7 | 2b91746 | Over 3d58bc7 in float32 |
+|---|---|---|---|
+| float32, ns of server CPU per row | 1,688, 1,547, 1,475 | 1,320, 1,323, 1,326 | 1.17 |
+| Million rows/s | 2.25, 2.41, 2.56 | 2.98, 2.86, 2.79 | 1.19 |
+| bfloat16, ns | 1,295, 1,115, 1,342 | 924, 897, 906 | 1.71 |
+| Million rows/s | 2.84, 3.44, 2.75 | 4.08, 4.24, 4.11 | 1.71 |
 
 ## Method
 
@@ -67,9 +76,24 @@ I had expected the prefetcher alone to save 300 ns, **wrongly**. The loop above 
 maps this machine with small pages, whatever the guest uses: 8,000 cached lines take 4 ns each when adjacent and 29 ns when 32 KiB apart. Half of the update loop still
 waits at its prefetch instruction. Looking a row up once per chain would save the bucket passes, 57 ns for all four, but [replicas share no layout](row-partitions.md).
 
+## Other shapes
+
+Time per row of `apply_fragment` and `answer_pull` over that of the earlier lookup, with both builds in one process, as medians of 30 turns:
+
+| Request | Update | Read |
+|---|---|---|
+| 32 rows of 64 floats, SGD; Adam | 0.83; 0.86 | 0.98; 0.98 |
+| 1,024 rows of 1 float; new rows | 0.82; 0.95 | 0.83; 0.82 |
+| 32 rows of 1,024 floats | 1.01 | 1.02 |
+| 210 tables of 1 row; 22 of 2; 40 mixed ones of 4 | 0.99; 1.01; 1.00 | 1.03; 1.01; 1.04 |
+| 16 cached tables of 4 rows | **1.21** | **1.31** |
+
+The last is a cost of about 27 ns per section, which remains. The first version was 4 to 6% slower for short reads, because it prefetched no record until all buckets had
+arrived, and 7% for wide rows, whose gradients the hardware prefetches better.
+
 ## What stands in the way
 
-Sockets and the cipher take 525 ns, and the goal is about 550 for everything. A packet carries 46 KB and costs 17 us at its two ends, so larger writes have little left to gain.
+On Zen 5, sockets and the cipher take 525 ns, and the goal is about 550 for everything. A packet carries 46 KB and costs 17 us at its two ends, so larger writes have little left to gain.
 
 | Option | Bound | Why not |
 |---|---|---|
@@ -77,6 +101,7 @@ Sockets and the cipher take 525 ns, and the goal is about 550 for everything. A 
 | The client sends to all three members | Two sends and passes: 200 ns | It triples the output of the client, which is the bottleneck of a lone trainer |
 | OpenSSL 4.0.1 | None: 12.5 GB/s like 3.6.4, and 3.4 against 3.7 without AVX-512 | |
 | libsodium 1.0.22, AES-256-GCM | None: 1.5 GB/s | |
-| libsodium 1.0.22, AEGIS-128L | 15.3 against 12.4 GB/s: 40 ns. Without AVX-512 OpenSSL has 3.1 GB/s, so there it would save a quarter of a server | Its TLS cipher suite is a draft, conda-forge has no static library, and Debian 12's version lacks the cipher |
+| libsodium 1.0.22, AEGIS-128L | 15.3 against 12.4 GB/s: 40 ns. With AVX-512 masked, as on Zen 3, OpenSSL has only 3.1 GB/s | Its TLS cipher suite is a draft, conda-forge has no static library, and Debian 12's version lacks the cipher |
+| OpenSSL's AES-128-OCB | On Zen 3, 3.9 to 6.5 GB/s against 3.3 to 4.0 | TLS has no such cipher suite |
 
 conda-forge has no AWS-LC, wolfSSL, ISA-L or intel-ipsec-mb, which Debian does have.

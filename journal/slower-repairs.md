@@ -28,5 +28,5 @@ Median throughput of 2b10c9b over 3d58bc7 in `benchmarks/workload_matrix.py`, th
 | Within the noise: `tables_32`, `tables_320`, `default`, `mixed`, `uniform` | 0.86, 0.83, 1.07, 0.99, 1.02 |
 | Within the noise: a closed loop of 1, 4 and 8 workers with disk durability | 1.07, 0.99, 0.91 |
 
-With disk durability, one worker's pull p99 rose from 10 to 12 ms to 17 to 23 ms; [sync rounds](sync-rounds.md) are the suspect. `rows_12800` and `tensor_1m`
+With disk durability, one worker's pull p99 rose from 10 to 12 ms to 17 to 23 ms; [sync rounds](sync-rounds.md#a-lone-worker) were the cause, which is fixed. `rows_12800` and `tensor_1m`
 count four times the pairs only because fragments are a quarter of their former size.

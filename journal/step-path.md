@@ -79,3 +79,17 @@ libgcrypt is LGPL, and conda-forge has no AWS-LC, intel-ipsec-mb or ISA-L. The k
 
 The library cipher that would do what the patch does, forwarded ciphertext and half of the per-client misses add up to about 1.3 times the capacity on Zen 3, by estimate.
 Beyond that, only fewer bytes or messages help: bfloat16 and `push_pull`.
+
+## After the work on large requests
+
+[Those changes](large-requests.md) also serve the standard step. capacity.toml in overload, with a process per worker and one thread per server, alternately on an idle Zen 3 machine:
+
+| | 3d58bc7 | 2b91746 | Ratio of medians |
+|---|---|---|---|
+| Pairs/s per server | 11,322, 12,734, 12,313 | 12,268, 13,219, 13,680 | 1.07 |
+| With bfloat16 and `push_pull` | 16,243, 17,229, 16,697 | 17,686, 17,848, 19,545 | 1.07, and 1.45 over 3d58bc7 without them |
+| Aligned steps at the standard load, push p99 in ms | 83, 78, 78 | 83, 82, 82 | 1.06 |
+
+So 1.5 times is still **missed**. A profile on Zen 5 has the kernel at 40%, the cipher at 17%, the waits for buckets and records at 14%, and no other function above 2%.
+Without any cipher or miss, the capacity would rise 1.45 times. No packaged library has a [faster AES-GCM](large-requests.md#what-stands-in-the-way) that links statically from conda-forge.
+Not built: one `RowPrefetcher` over the requests of a whole batch, whose bound is those 14%, and widening only the gradients that a fused step previews, 3% of that step.

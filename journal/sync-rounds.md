@@ -48,3 +48,16 @@ Rounds can slow a few workers that wait for nothing else. The shared disk was to
 | 1 | 64 | 565, 640 | 672, 224 |
 | 4 | 64 | 1,759, 448 | 1,365, 1,024 |
 | 8 | 6 | 681, 397 | 805, 890 |
+
+## A lone worker
+
+A sync that covers several requests does not imply several workers: a commit notice or a time entry can share one with a lone worker's request, whose next one then waited for a round.
+Rounds now start only after a sync that covered **several clients**. Pull p99 in ms of one worker with disk durability and 64 ranges, in alternating runs:
+
+| Machine | Version | | 3d58bc7 |
+|---|---|---|---|
+| Busy Zen 5 | Several requests | 26, 29, 19 | 17, 15, 11 |
+| Busy Zen 5 | Several clients | 12, 13, 23 | 15, 16, 17 |
+| Idle Zen 3, `workers_1_disk` | Several clients | 9.7, 10.4, 9.2 | 10.3, 9.1, 8.8 |
+
+The 0.92 of a lone worker in memory did not recur: `workers_1` did 1,090, 1,320 and 1,210 pairs/s on that Zen 3 machine, against 1,238, 1,286 and 1,063.

@@ -19,9 +19,10 @@ namespace chainps {
 /// worker's earlier ones, which are older. A client whose clock is ahead would wait behind all others, so the head
 /// tells those its start time, and they advance their clocks.
 ///
-/// So a range holds at most its limit and one push, and there is no deadlock. The oldest incomplete push waits on each
-/// range only for one younger push, which either completes or stalls and is aborted. The client sends each range its
-/// fragments regardless of the others, so the oldest push completes. Its commit passes the queue, and frees its memory.
+/// So a range holds at most its limit and one push, or several of one worker if they arrive in reverse order, and there
+/// is no deadlock. The oldest incomplete push waits on each range only for one younger push, which either completes or
+/// stalls and is aborted. The client sends each range its fragments regardless of the others, so the oldest push
+/// completes. Its commit passes the queue, and frees its memory.
 class DiskAdmission {
  public:
   static constexpr uint64_t kNoLimit = UINT64_MAX;
