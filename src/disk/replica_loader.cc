@@ -88,6 +88,7 @@ void ReplicaLoader::finish_part() {
   if (mode_ == Mode::kLoad) {
     record_probe("merged_parts_loaded");
     std::vector<LogPart> parts;
+    parts.reserve(config_.merged_parts.size());
     for (const MergedPart& part : config_.merged_parts) parts.push_back({part_logs_[parts.size()].get(), part.arc});
     log_ = merge_logs(disk_.memory, parts);
   }

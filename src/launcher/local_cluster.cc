@@ -15,6 +15,7 @@
 #include "manager/etcd_records.h"
 #include "manager/restore.h"
 #include "membership/manager_settings.h"
+#include "os/location.h"
 #include "wire/codec.h"
 
 namespace chainps {

@@ -74,8 +74,8 @@ void StorePartition::move_records(RingPosition boundary, StorePartition& upper) 
     }
     PositionedRecord& first = records[misplaced[pair]];
     PositionedRecord& second = records[misplaced[pair + pair_count]];
-    auto* words = reinterpret_cast<uint32_t*>(first.record);
-    std::swap_ranges(words, words + record_bytes / sizeof(uint32_t), reinterpret_cast<uint32_t*>(second.record));
+    const std::span words(reinterpret_cast<uint32_t*>(first.record), record_bytes / sizeof(uint32_t));
+    std::swap_ranges(words.begin(), words.end(), reinterpret_cast<uint32_t*>(second.record));
     std::swap(first.position, second.position);
   }
   const std::span<PositionedRecord> upper_records = std::span(records).subspan(lower_count);
