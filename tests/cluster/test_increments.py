@@ -18,7 +18,7 @@ def read_table(cluster):
 
 
 def test_a_chain_is_small_restores_exactly_and_needs_its_parents(cluster, tmp_path):
-    cluster.start(ranges=4)
+    cluster.start("--replicas", 1, servers=1, ranges=4)  # After an eviction and a copy, a range would be written whole.
     random = np.random.default_rng(0)
     chain = tmp_path / "chain"
     with chainps.connect(cluster.file) as client:

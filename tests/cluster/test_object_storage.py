@@ -147,7 +147,7 @@ def test_a_stalled_upload_delays_no_push_and_survives_the_crash_of_its_server(fa
     stalled_paths, is_released = [], threading.Event()
 
     def stall_parts(request):
-        if classify_request(request) == "part":
+        if classify_request(request) in ("part", "put"):  # The file of a range that has split may have one part.
             stalled_paths.append(request.path)
             is_released.wait()
 
