@@ -15,7 +15,7 @@ thousands of unanswered calls, and `bench-check` reopens those sessions one at a
 | With 1 to 3 | The same | Default | 1 to 200 | 83% closed within 15 s at one machine | 65 before the first step |
 | With 1 to 3, and exponential backoff in TCP | The same | 500 ms | 3 to 220 | Intact for 7 s; 75% closed after 37 s | 9 |
 | With 1 to 3 | Pull and push, 1,250 due | 500 ms | About 650, then 250 | Not counted | 8, and 3 after a zone's loss |
-| With 1 to 5 | The same | 500 ms | **All, for 28 s**; push p50 70 to 230 ms and p99 200 to 620 ms per 4 s | Intact at one machine | 1 while connecting, 0 in those 28 s |
+| With 1 to 5 | The same | 500 ms | **All, for 28 s**; push p50 118 ms, p99 537 ms | Intact at one machine | 0 until the zone was lost |
 
 The last run had quieter hosts than the one before (a median of 0.1 core stolen, against 0.5), so it does not show how much of the gain is the code's. No change was measured alone.
 Its sessions connected in 43 s on the typical machine, and 82 s on the last.
@@ -25,7 +25,7 @@ Its sessions connected in 43 s on the typical machine, and 82 s on the last.
 | | Evidence | Change |
 |---|---|---|
 | 1. An eviction closed all connections of that server, although most last about a second. It returned to 10,000 handshakes. | Workers began with 15% of their connections missing. A returning server's machine received 30,000 packets a second. With 64 servers, 3 of 7 brief evictions were followed within 5 s by one for slowness. | Both ends keep the connection while the server is a former member. The server sends one frame, which ends those that a partition has broken. |
-| 2. A stalled push sent a heartbeat to every server each second, which is 11 times the requests of a step every 4 s. | Retransmissions rose tenfold 2.5 s after the first calls, which is when heartbeats start. | The heartbeats and the heads' timeout of 5 s scale with the [retry budget](retry-budgets.md). |
+| 2. A stalled push sent a heartbeat to every server each second, which is 11 times the requests of a step every 4 s. | Retransmissions rose tenfold 2.5 s after the first calls, which is when heartbeats start. Some machines did that without them too. | The heartbeats and the heads' timeout of 5 s scale with the [retry budget](retry-budgets.md). |
 | 3. The budget followed the number of connected clients, which fell as connections broke. Pacing ended when it was needed. | By reading; polls and scans led the workers' profile. | The count falls by one client per reply. |
 | 4. TCP retransmitted every 40 ms without backoff, and a connection was replaced after 1 s without an ACK. A starved server did both for thousands of clients. | One machine retransmitted 28,000 packets a second, and then all workers were busy with handshakes. Backoff alone only delayed that. | Both timeouts scale with the budget, and TCP then backs off. |
 | 5. If no request follows a push within 500 ms, the commit went to each range singly. | By counting: 230 requests beside the step's own 90. The fused runs were therefore overloaded from the start, which I first missed. | These requests use range groups. |

@@ -69,6 +69,42 @@ At a third of the rate (a step every 600 ms, 256 rows, 64 servers), neither skew
 | All workers due at once | 100% | 335 / 972 |
 | Zipf 1.6 | 96% | 228 / 1,377 |
 
+## Second table: 39bd2f3 with the changes for [many stalled sessions](many-stalled-sessions.md)
+
+The same workload, machine sizes and counting of limits, on other machines (Zen 5, none left out). The binary had the test hooks compiled in, and lacks the later merges of ranges and rolling upgrades.
+The checkpoint began at 20 s, and two neighbours lost power at 65 s.
+
+**The rate is missed again: 62% of the steps completed, or 389,000 update messages a second.** The probe carried 50% with such messages, and 17% with 8 KiB. All rows were right, and the replicas equal.
+For the 24 s before the crash, once the slowest server had been replaced, the cluster completed 9,400 steps a second, or 590,000 update messages. These hosts were quieter, so the gain in rate is not the code's.
+
+| Phase | Limit, s | 50% | 90% | Last | Servers to 90%: computing / kernel / other / disk / stolen / idle | Why the last were last |
+|---|---|---|---|---|---|---|
+| Start | | 1.05 | 1.06 | 1.08 | 0 / 1 / 15 / 0 / 1 / 82 | No tail |
+| Preload | 27 | 68.9 | 69.3 | 69.7 | 4 / 7 / 17 / 0 / 6 / 66 | All waited for the slowest server, with 51% stolen |
+| Connect | 1 | 2.5 | 4.3 | 4.8 | 7 / 6 / 22 / 0 / 8 / 57 | Not determined |
+| Checkpoint | 2.3 | 10.2 | 11.7 | 15.7; saved at 18.2 | 11 / 5 / 21 / 5 / 6 / 52 | Slower machines, with 29 to 45% stolen. Most had finished after 3 s, but all wrote their rows again once a slow server was replaced at 7.5 s |
+| Failover | 0.11 | 0.59 | 0.64 | 0.70 | 6 / 4 / 27 / 0 / 6 / 57 | The two evictions took 0.13 and 0.26 s. The rest is a call's usual wait |
+| Repair (6 copies) | 18 | 32 | 102 | 111 | 4 / 3 / 20 / 0 / 6 / 66 | More work on a slow path: see [below](#a-saturated-sole-member-starves-its-copies). The other four took 18 to 32 s |
+
+| Fused pull and push (limit: 6 ms) | Steps per second (10,000 due) | p50 | p99 | Longest | Over 2 s | Stolen from the typical; the worst server, % | Round trip to them, ms |
+|---|---|---|---|---|---|---|---|
+| Whole run | 6,188 | 268 | 1,003 | 4,055 | 1,994 | 3; 53 | 10; 47 |
+| Before the checkpoint | 3,475 | 510 | 3,358 | 4,055 | 1,994 | 2; 59 | 11; 63 |
+| Checkpoint | 4,406 | 409 | 1,156 | 1,628 | **0** | 2; 56 | 10; 52 |
+| The 2 s after the crash | 8,056 | 247 | 581 | 730 | 0 | 2; 55 | |
+| Repair | 6,308 | 287 | 696 | 1,526 | 0 | 4; 52 | 10; 45 |
+
+Servers spent 6% computing, 28% sending, 0% on disk, 7% stolen and 58% idle; workers 6%, 31%, 0%, 4% and 59%. A server's own processes used 0.42 core, or 69 us per pair.
+
+The cut no longer stalls training. All late calls began in the first 8 s, while one server had 55% of its time stolen. The managers evicted its healthy neighbour first, then readmitted both within about 1 s,
+and replaced the slow one only at 28 s.
+
+## What stands in the way
+
+No phase but the first repair is within twice its limit, and a call takes 45 times its 6 ms. Faster computing would not help: it is 6% of the servers' time. A step needs every server, so the cluster runs
+at the pace of its worst machine, whose round trip is five times the typical one's and which changes within a minute. Not tried: letting clients choose another gateway than a slow server, which would take most of its packets,
+and hosts without other tenants. The brief's rows also need 246 MB/s per server, and the probe moved 30.
+
 ## Hard cases
 
 ### The cut of a checkpoint
@@ -83,3 +119,20 @@ A thread now sends at most 32 probes per 100 ms, to the longest silences first. 
 In the first 160 s, seven servers were replaced as slow, each by a copy of up to 3.8 GB, and each then stayed out for 30 s or more. The rate did not rise, because another machine was always as slow.
 When the two neighbours crashed, no spare was left, while four live servers were kept out. The managers then split ranges to balance 62 servers.
 Live servers were also evicted seven times for 124 to 229 ms of silence or a slow link, and were back within about 1 s.
+
+### A saturated sole member starves its copies
+
+**Open.** In the second run, training alone kept the tunnel of one sole member 80% busy, with round trips of 40 to 50 ms. Its copies yielded, so the machine sent 24 to 28 MB/s, against 106 for the other sole member.
+Its range had one member for 110 s, and the copies ended only after the load. A copy takes its largest window only while the server's own thread is saturated, and this one's was not.
+
+## Projection to 4 TB
+
+Nothing here was run. It assumes 4 TB of values and optimizer state, one range per server, and 4,000 workers that pull and push 2,000 rows of 64 values five times a second: 20,000 pairs a second at every server.
+
+| Per server | 32 servers | 256 servers | Basis |
+|---|---|---|---|
+| Memory, GB; after the loss of one of three zones | 416; 625 | 52; 78 | Three replicas, times the 1.11 measured on one machine |
+| Network each way, Gbit/s | 7.9 | 1.0 | 10.5 GB/s of rows and ids, which cross three links |
+| Cores, without the network's | 3 | 1.4 to 2 | The 69 to 99 us per pair above for 8 rows; a guess of 150 us for 62 |
+| Repair of one server (375 and 47 GB) at 1.2 GB/s | 5 min | 40 s | The rate on one machine; it needs a link with 10 Gbit/s to spare |
+| The same at 110 MB/s | 57 min | 7 min | What a replacement received above |
