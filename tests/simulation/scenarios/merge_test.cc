@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/test_hooks.h"
 #include "cluster/operator_actions.h"
 #include "cluster/power.h"
@@ -108,6 +110,27 @@ TEST(Merge, ACrashEndsTheSealAndTheMergeFollowsTheRepair) {
         },
         4);
   }
+}
+
+// Expected failure: a member that has reported its seal cannot tell whether the next map merges its range.
+TEST(Merge, TrainingContinuesWhileTheStoreIsUnavailable) {
+  run_scenario(
+      {.cluster = {.range_count = 1}, .workload = {.worker_count = 0}},
+      [](Scenario& scenario) {
+        split_into_thirds(scenario);
+        Worker& worker = scenario.open_worker("subject");
+        ASSERT_TRUE(try_plan_merges(scenario));
+        scenario.wait_until("the seal", [&] { return scenario.get_range().is_sealed; });
+        scenario.cluster.get_store().is_available = false;
+        scenario.scheduler.run_for(500ms);
+        const Call& call = worker.push({scenario.create_row()});
+        scenario.scheduler.run_for(5s);
+        EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(call.status.has_value()), "has_value");
+        scenario.cluster.get_store().is_available = true;
+        scenario.wait_for_success(call);
+        wait_for_merge(scenario);
+      },
+      1);
 }
 
 /// Ends once the store has the merge, of which the servers know nothing. Returns the rule that keeps it from them.
