@@ -19,7 +19,8 @@ The first version lost an update in one of 1,500 simulator seeds. A stream that 
 had arrived, and the next epoch applied its retained entries, one of which committed such a fragment. A copy without all fragments now keeps no entries.
 
 `benchmarks/large_copy.py repair --mib 3000` pauses a neighbour for 0.6 s every 3 s. The repair copied 1.01 times the replica in 10.7 s, and 3d58bc7 2.10 times
-in 14.9 s. With a pause every 1.5 s it copied 1.11 times, catch-ups included. These are single runs on a loaded machine, whose disk had no room for the limits of 15 GB.
+in 14.9 s. With a pause every 1.5 s it copied 1.11 times, catch-ups included. These are single runs on a loaded machine, whose disk had no room for the limits of 15 GB. A later attempt
+with 74 GB of free disk was refused at 9.8 GB per server, so 15 GB has still not been run.
 
 ## Checkpoints
 

@@ -54,9 +54,9 @@ average of 60 to 80. Cells are ns of CPU time per row in three alternating runs.
 | 40 tables, 4 ids each | 121, 161, 113 | 168, 128, 149 | 64, 67, 55 | 78, 60, 60 | 124, 149, 108 | 357, 306, 338 |
 | 1,024 ids, width 1 | 62, 34, 40 | 58, 56, 43 | 36, 26, 31 | 48, 37, 34 | 108, 90, 91 | 289, 270, 261 |
 
-**Creating a row in a growing table costs 2 to 4 times as much.** It is written to a random partition, copied about once by divisions, and its id is read
+**Creating a row in a growing table cost 2 to 4 times as much**, which has since [been halved](slower-repairs.md). It is written to a random partition, copied about once by divisions, and its id is read
 about five times for indexes. Under the same load a copy exports at 1.7 to 2.1 GB/s and imports at 0.8 to 0.9 GB/s, where the old store did 18 and 2.3 on a
-quieter day. An import in ring order could build each partition once, at its final size; that is the next step.
+quieter day.
 
 Variants that alternated within one process:
 
@@ -83,8 +83,3 @@ write time is 4 of that, and the unused end of each partition's last chunk the r
   servers to three times their limit, as an independent, model-run check found. A fragment now carries the decision from its staging.
 - I expected the extra work of creating a row to be the divisions. In the profile, dependent misses on the way to the partition's end, and
   reading the ids to rebuild an index, each cost more.
-
-## Not built
-
-Merges of ranges. Concatenating partitions is easy, but two ranges have different logs, session records, clocks and threads, and members must
-merge at agreed indexes of both logs. Incremental checkpoints can select rows by write time and derive expiry from cutoffs, but need a list of deleted ids.

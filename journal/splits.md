@@ -25,4 +25,4 @@ when the whole would have. A fragment with no row in a half is not staged there,
 | Share the tables for good | A half that moves away frees nothing. |
 | Share, then copy apart (chosen) | One range at a time takes twice its memory. Reuses the joiner's scan and skip rule. |
 
-Tables have since become [partitions that divide as they grow](row-partitions.md), so a split moves them and takes no memory.
+Tables have since become [partitions that divide as they grow](row-partitions.md), so a split moves them and takes no memory, and the parts can [merge again](merges.md).
