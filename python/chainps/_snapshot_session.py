@@ -1,5 +1,8 @@
 """The reading methods of `_native.Client`, answered by a `_native.Snapshot`."""
 
+import os
+import threading
+import weakref
 from collections.abc import Callable, Sequence
 from typing import Any, NoReturn
 
@@ -52,6 +55,9 @@ class _CompletedFuture:
 class SnapshotSession:
     def __init__(self, snapshot: _native.Snapshot) -> None:
         self._snapshot: _native.Snapshot | None = snapshot
+        self._close_reason = "the snapshot is closed"
+        self._threads = weakref.WeakSet[threading.Thread]()  # Those that have used the snapshot.
+        _live_sessions.add(self)
 
     def __getattr__(self, name: str) -> Callable[..., NoReturn]:
         """Every other method of `_native.Client` writes, or reads what a snapshot omits."""
@@ -65,8 +71,18 @@ class SnapshotSession:
 
     def get_snapshot(self) -> _native.Snapshot:
         if (snapshot := self._snapshot) is None:
-            raise ClosedError("the snapshot is closed")
+            raise ClosedError(self._close_reason)
+        self._threads.add(threading.current_thread())
         return snapshot
+
+    def close_if_used_by(self, threads: list[threading.Thread]) -> None:
+        """In a forked child, those threads never release their locks, or finish merging a delta."""
+        if names := [thread.name for thread in threads if thread in self._threads]:
+            self._snapshot = None
+            self._close_reason = (
+                f"this process was forked while the threads {names} were using the snapshot; open it in each process, "
+                "or start those threads after the fork"
+            )
 
     def create_table(self, spec: _native.TableSpec, timeout: float | None) -> _SnapshotTable:
         self.get_snapshot().check_definition(spec)
@@ -118,3 +134,20 @@ class SnapshotSession:
         if not isinstance(table, _SnapshotTable) or table.session.get_snapshot() is not self._snapshot:
             raise ConflictError("each table of a pull must be a handle of this snapshot; call its get_table()")
         return table.name
+
+
+_live_sessions = weakref.WeakSet[SnapshotSession]()
+_threads_at_fork: list[threading.Thread] = []
+
+
+def _record_threads() -> None:
+    _threads_at_fork[:] = threading.enumerate()
+
+
+def _close_sessions_of_lost_threads() -> None:
+    lost_threads = [thread for thread in _threads_at_fork if thread is not threading.current_thread()]
+    for session in _live_sessions:
+        session.close_if_used_by(lost_threads)
+
+
+os.register_at_fork(before=_record_threads, after_in_child=_close_sessions_of_lost_threads)

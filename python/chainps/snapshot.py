@@ -11,8 +11,10 @@ from chainps._arguments import check_type, convert_string
 from chainps._snapshot_session import SnapshotSession, make_write_error
 from chainps._version_lock import VersionLock
 from chainps.client import Client
-from chainps.errors import ArgumentTypeError, InvalidArgumentError, UnsupportedOperationError
+from chainps.errors import ArgumentTypeError, InvalidArgumentError, NotFoundError, UnsupportedOperationError
 
+# Starts the name of a job's table, which is also the worker id that writes it. An export omits these without --job.
+JOB_PREFIX = "chainps.job/"
 # chainps.torch adds the implementation of `Snapshot.load_job_state`.
 job_loaders: list[Callable[["Snapshot", str, Mapping[str, Any]], None]] = []
 
@@ -47,7 +49,8 @@ class Snapshot(Client):
         self.location = os.fsdecode(location)
         self._version_lock = VersionLock()
         self._update_lock = threading.Lock()
-        self._job_objects: dict[str, dict[str, Any]] = {}  # By job name, those that follow the versions.
+        # By job name, the arguments of `load_job_state`. Replicas of a model share a key, so each call has its entry.
+        self._job_objects: dict[str, dict[frozenset[tuple[str, int]], dict[str, Any]]] = {}
         self._are_modules_outdated = False
 
     def __reduce__(self) -> NoReturn:
@@ -67,16 +70,17 @@ class Snapshot(Client):
         """Advances to the publisher's latest version, and returns `version`. It does not wait for a new one.
 
         Other threads may keep pulling. Each pull, and each block of `hold_version`, sees one version, which has only
-        whole pushes. If the files cannot be read, it raises and the version remains.
+        whole pushes. If the files cannot be read, or lack a job of `load_job_state`, it raises and the version remains.
         """
+        snapshot = self._session.get_snapshot()  # Precedes the locks, which a fork may have left locked.
         self._version_lock.check_unheld()
         with self._update_lock:
-            snapshot = self._session.get_snapshot()
             update = snapshot.load_update()
             if update is not None or self._are_modules_outdated:
                 with self._version_lock.exclude_readers():
-                    self._are_modules_outdated = True
                     if update is not None:
+                        self._check_jobs(update)
+                        self._are_modules_outdated = True
                         snapshot.apply_update(update)
                     self._update_modules()
             if update is not None:
@@ -86,8 +90,9 @@ class Snapshot(Client):
     @contextlib.contextmanager
     def hold_version(self) -> Iterator[int]:
         """Yields `version`, and makes `apply_deltas` in another thread wait, as a pass with several pulls needs."""
+        snapshot = self._session.get_snapshot()
         with self._version_lock.hold_as_reader():
-            yield self.version
+            yield snapshot.get_version()
 
     def load_job_state(self, name: str, objects: Mapping[str, Any]) -> None:
         """Loads the local layers that the job `name` has last saved, which may lack its last `save_interval` batches.
@@ -101,14 +106,25 @@ class Snapshot(Client):
             raise UnsupportedOperationError("load_job_state() requires `import chainps.torch`")
         with self.hold_version():
             job_loaders[0](self, name := convert_string("name", name), objects)
-            self._job_objects.setdefault(name, {}).update(objects)
+            identities = frozenset((key, id(value)) for key, value in objects.items())
+            self._job_objects.setdefault(name, {})[identities] = dict(objects)
+
+    def _check_jobs(self, update: _native.SnapshotUpdate) -> None:
+        """Invariant: the rows do not advance without the local layers that were trained with them."""
+        table_names = update.list_table_names()
+        if names := [name for name in self._job_objects if JOB_PREFIX + name not in table_names]:
+            raise NotFoundError(
+                f"the latest version of {self.location} lacks the jobs {names} of load_job_state(), so version "
+                f"{self.version} remains; pass --job to `chainps publish`"
+            )
 
     def _update_modules(self) -> None:
         for handler in self._rollback_handlers:  # As after a rollback, what was derived from the rows is outdated.
             handler()
         self.sync()
-        for name, objects in self._job_objects.items():
-            job_loaders[0](self, name, objects)
+        for name, calls in self._job_objects.items():
+            for objects in calls.values():
+                job_loaders[0](self, name, objects)
         self._are_modules_outdated = False
 
     def _refuse_call(self, *_: object, **_options: object) -> NoReturn:

@@ -58,6 +58,7 @@ inline void bind_snapshot(pybind11::module_& module) {
   namespace py = pybind11;
   using WithoutGil = py::call_guard<GilRelease>;
   py::class_<Snapshot::Update>(module, "SnapshotUpdate")
+      .def("list_table_names", [](const Snapshot::Update& update) { return update.model.list_table_names(); })
       .def("free_rows", [](Snapshot::Update& update) { update.model.tables.clear(); }, WithoutGil());
   py::class_<Snapshot>(module, "Snapshot")
       .def_static("open_checkpoint", &open_snapshot<&Snapshot::open_checkpoint>)

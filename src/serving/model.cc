@@ -24,6 +24,13 @@ void process_partitions(const std::function<void(size_t index)>& task) {
 
 }  // namespace
 
+std::vector<std::string> Model::list_table_names() const {
+  std::vector<std::string> names;
+  names.reserve(tables.size());
+  for (const auto& entry : tables) names.push_back(entry.first);
+  return names;
+}
+
 void Model::apply_delta(Model& delta) {
   CHAINPS_CHECK(delta.origin.parent == origin.checkpoint);
   // A table with a new id was created after this checkpoint, so the delta has all its rows.

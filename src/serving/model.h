@@ -15,6 +15,7 @@ struct Model {
   std::map<std::string, std::unique_ptr<RowMap>> tables;
 
   [[nodiscard]] bool is_delta() const { return origin.parent != CheckpointId{}; }
+  [[nodiscard]] std::vector<std::string> list_table_names() const;
   /// Applies the changes since this model's checkpoint, or throws and changes nothing. If this model is a delta, it
   /// then has the changes of both. `delta` receives the rows that are no longer needed.
   void apply_delta(Model& delta);

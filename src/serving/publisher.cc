@@ -41,7 +41,9 @@ class Publisher {
     const std::vector<uint64_t> versions = publication_.list_versions();
     if (versions.empty()) return;
     last_version_ = versions.back();
-    last_full_version_ = publication_.find_path(versions, {}).front().version;
+    for (auto version = versions.rbegin(); version != versions.rend() && last_full_version_ == 0; ++version) {
+      if (publication_.read_manifest(*version).is_full()) last_full_version_ = *version;
+    }
   }
 
   void run_loop() {
@@ -76,10 +78,17 @@ class Publisher {
     return !stop_token_.stop_requested();
   }
 
+  /// A user or the lifecycle rule of a bucket may remove versions, and a new follower needs all since the full one.
+  [[nodiscard]] bool has_all_needed_versions() const {
+    const auto is_needed = [this](uint64_t version) { return version >= last_full_version_; };
+    return std::cmp_greater(std::ranges::count_if(publication_.list_versions(), is_needed),
+                            last_version_ - last_full_version_);
+  }
+
   void publish_version() {
     const auto start_time = PublishClock::now();
     add_written_version();
-    if (start_time >= full_time_ + options_.full_interval) parent_.reset();
+    if (start_time >= full_time_ + options_.full_interval || !has_all_needed_versions()) parent_.reset();
     const Manifest manifest =
         write_checkpoint(cluster_, get_checkpoint_location(), options_.timeout, stop_token_, {}, parent_);
     const auto save_time = PublishClock::now();

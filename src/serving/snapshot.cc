@@ -115,10 +115,7 @@ int64_t Snapshot::get_unix_time_s() const {
 
 std::vector<std::string> Snapshot::list_table_names() const {
   const auto lock = lock_for_reading();
-  std::vector<std::string> names;
-  names.reserve(model_.tables.size());
-  for (const auto& entry : model_.tables) names.push_back(entry.first);
-  return names;
+  return model_.list_table_names();
 }
 
 TableRecord Snapshot::get_table(const std::string& name) const {

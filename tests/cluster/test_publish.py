@@ -1,5 +1,6 @@
 """A follower of `chainps publish` has the values of the cluster."""
 
+import contextlib
 import json
 import threading
 import time
@@ -201,6 +202,62 @@ def test_deltas_name_deleted_and_expired_ids_and_a_publisher_restarts(cluster, s
         assert [manifest["is_full"] for manifest in read_manifests(output)] == [True, True]
         assert late_follower.apply_deltas() == len(directories) + 3
         assert read_model(late_follower) == read_model(client)
+
+
+def test_replicas_follow_a_job_and_a_version_without_it_is_refused(cluster, tmp_path):
+    cluster.start(ranges=3)
+    output = tmp_path / "published"
+    with chainps.connect(cluster.file, "trainer") as client:
+        model = build_model(client)
+        optimizers = [chainps.torch.Optimizer(model.parameters()), torch.optim.SGD(model[2].parameters(), lr=0.1)]
+        job = chainps.torch.resume(client, {"tower": model[2]})
+
+        def train_and_publish(epoch, *options):
+            for batch in job.iterate_batches([IDS], epoch=epoch):
+                model.train().zero_grad()
+                (model(batch) - 10).square().mean().backward()
+                for optimizer in optimizers:
+                    optimizer.step()
+            cluster.run_command("publish", "--output", output, "--count=1", *options)
+            return predict(model)
+
+        train_and_publish(0, "--job=trainer")
+        follower = chainps.open_export(output)
+        replicas = [build_model(follower), build_model(follower)]
+        for replica in replicas:
+            follower.load_job_state("trainer", {"tower": replica[2]})
+        for version in (2, 4):
+            expected_predictions = train_and_publish(version, "--job=trainer")
+            assert follower.apply_deltas() == version
+            train_and_publish(version + 1)
+            with pytest.raises(chainps.NotFoundError, match=r"lacks the jobs \['trainer'\]"):
+                follower.apply_deltas()
+            assert follower.version == version
+            assert all(torch.equal(predict(replica), expected_predictions) for replica in replicas)
+
+
+def test_publisher_adds_a_full_version_after_the_last_is_deleted(cluster, start_process, tmp_path):
+    def list_full_flags():
+        with contextlib.suppress(FileNotFoundError):  # The publisher removes old versions.
+            return [manifest["is_full"] for manifest in read_manifests(output)]
+        return []
+
+    cluster.start(ranges=3)
+    output = tmp_path / "published"
+    with chainps.connect(cluster.file) as client:
+        client.create_table("item", 2).assign(IDS, np.ones((len(IDS), 2)))
+        publisher = start_publisher(cluster, start_process, output)
+        (output / "version-0000000001.json").unlink()
+        wait_until(list_full_flags, lambda are_full: any(are_full) and not are_full[-1])
+        publisher.terminate()
+        assert publisher.wait(TIMEOUT_S) == 0
+        assert read_model(chainps.open_export(output)) == read_model(client)
+
+        for path in output.glob("*.json"):
+            if json.loads(path.read_text())["is_full"]:
+                path.unlink()
+        cluster.run_command("publish", "--output", output, "--count=1")
+        assert read_model(chainps.open_export(output)) == read_model(client)
 
 
 def test_publisher_gathers_from_the_servers_own_disks(start_process, reserve_ports, tmp_path):

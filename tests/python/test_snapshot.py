@@ -1,7 +1,9 @@
 """A checkpoint or an export answers pulls and predicts as the cluster did."""
 
 import json
+import multiprocessing
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -143,6 +145,33 @@ def test_snapshot_refuses_writes_and_unknown_names(saved_model, tmp_path):
             open_snapshot(directory, tables=["iten"])
         with pytest.raises(chainps.NotFoundError, match="missing"):
             open_snapshot(tmp_path / "missing")
+
+
+@pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
+def test_forked_child_refuses_a_snapshot_that_another_running_thread_has_used(saved_model):
+    checkpoint, expected = saved_model
+
+    def run_in_child(function):
+        child = multiprocessing.get_context("fork").Process(target=function, daemon=True)
+        child.start()
+        child.join(60)
+        assert child.exitcode == 0
+
+    def check_pull():
+        assert snapshot.apply_deltas() == 0
+        assert np.array_equal(snapshot.get_table("dense").pull(), expected["dense"])
+
+    def check_refusal():
+        for call in (snapshot.apply_deltas, snapshot.hold_version().__enter__, snapshot.list_tables):
+            with pytest.raises(chainps.ClosedError, match=r"forked while the threads \['follower"):
+                call()
+
+    with chainps.open_checkpoint(checkpoint) as snapshot:
+        with ThreadPoolExecutor(thread_name_prefix="follower") as executor:
+            executor.submit(check_pull).result()
+            run_in_child(check_refusal)
+            check_pull()
+        run_in_child(check_pull)
 
 
 @pytest.mark.parametrize("dtype", ["float16", "bfloat16", "int8"])

@@ -18,6 +18,7 @@ from chainps._shard_cursor import prefetch_batches
 from chainps._write_buffer import STATE_KINDS, BufferedWrite, buffer_writes
 from chainps.client import Client
 from chainps.errors import ConflictError, Error, InvalidArgumentError, UnsupportedOperationError
+from chainps.snapshot import JOB_PREFIX
 from chainps.torch.averaged_dense import AveragedDense
 from chainps.torch.background_save import BackgroundSaver
 from chainps.torch.batches import EpochBatches
@@ -26,7 +27,7 @@ from chainps.torch.job_gradients import watch_remaining_gradients
 from chainps.torch.job_objects import JobObjects
 from chainps.torch.job_ranks import Ranks
 from chainps.torch.job_record import Schedule, Slot, find_applied_offsets
-from chainps.torch.job_store import JOB_PREFIX, JobStore, make_progress_assignment, record_load
+from chainps.torch.job_store import JobStore, make_progress_assignment, record_load
 from chainps.torch.job_stream import ReadShard, Stream, open_stream
 from chainps.torch.load_policy import is_keeping_rows
 from chainps.torch.padding import mask_gradients

@@ -14,12 +14,10 @@ from chainps._arguments import convert_timeout
 from chainps._write_buffer import BufferedWrite
 from chainps.client import Client
 from chainps.errors import ConflictError, NotFoundError
+from chainps.snapshot import JOB_PREFIX
 from chainps.table import Rows, Table
 from chainps.torch.job_record import JobRecord
 from chainps.torch.sessions import pull_rows, split_requests
-
-# Starts the name of a job's table, which is also the worker id that writes it. src/safetensors/export.cc omits these.
-JOB_PREFIX = "chainps.job/"
 
 _FORMAT_VERSION = 4
 _DIM = 1024

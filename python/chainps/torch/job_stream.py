@@ -22,12 +22,12 @@ from chainps._shard_cursor import ShardCursor, decode_shard_name
 from chainps.client import Client
 from chainps.errors import InvalidArgumentError, SupersededError, UnsupportedOperationError
 from chainps.queue import Queue, ShardHolder
+from chainps.snapshot import JOB_PREFIX
 from chainps.torch.job_gradients import watch_remaining_gradients
 from chainps.torch.job_objects import JobObjects
 from chainps.torch.job_ranks import Ranks
 from chainps.torch.job_record import JobRecord
 from chainps.torch.job_state import decode_state, encode_state
-from chainps.torch.job_store import JOB_PREFIX
 from chainps.torch.parameter import list_live_parameters
 
 ReadShard = Callable[[str, int], Iterable[Any]]
