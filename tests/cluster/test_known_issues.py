@@ -1,4 +1,4 @@
-"""Open bugs that belong to no other file. The README lists them."""
+"""Open bugs that belong to no other file. docs/known-issues.md lists them."""
 
 import os
 import signal
