@@ -251,7 +251,8 @@ class RebuildPlanner {
     std::optional<CopyState> unusable_state;  // Several processes may have had the directory without a crash verdict.
     for (const ServerRecord& record : std::views::reverse(map_.servers)) {
       const ServerId holder = record.info.id;
-      if (!map_.holds_data(holder, writer)) continue;
+      // The first test is implied by the second, and spares its lookups.
+      if (!record.info.has_files_of(info) || !map_.holds_data(holder, writer)) continue;
       const bool is_current = holder == writer || (!had_disk && record.info.has_data_of(info));
       if (!is_current && !has_left_files) continue;
       if (contains_value(range_.failed_inputs, RebuildInput{holder, former_member})) {
