@@ -65,7 +65,7 @@ On a host whose CPUs waited as long as they ran, a start of 512 servers took 25 
 - From 32 servers on, the jitter of the worst sixteenth applies to all.
 - A paused zone was evicted in seven maps, whose joiners were mostly the servers that the next one evicted. A server that is overdue anywhere is now the last substitute.
 
-## Results
+## Results on an overcommitted host
 
 Single runs on a shared 32-core host, with TLS, default timeouts, one thread per server, and 24 workers that each step every 200 ms. In all runs but those on 7 cores, the virtual CPUs waited for the host
 half as long as they ran, or longer. "Before" has the survey, the deltas and the linear detector; "after" adds the two sections above, and other changes of the same hour, among them a new row store.
@@ -82,6 +82,49 @@ half as long as they ran, or longer. "Before" has the survey, the deltas and the
 
 On that host `planning_benchmark` took two to three times as long as above: 69 ms for a doubling, 77 ms for a stop and 154 ms for a restart of all. The other events stayed under 50 ms.
 
-**Most aims are missed.** In the large cases hundreds of servers replace their connections to the managers, whose pings are unanswered for 2 s, which adds handshakes and whole maps to a manager that is already behind.
-My guesses at the causes: servers without a map still send 20 heartbeats a second, and a manager evaluates all servers every 10 ms while any registers. On 7 cores, servers were admitted one at a time,
-probably because a survey's ping counts as a cut after 250 ms.
+I guessed at three causes: servers without a map still sent 20 heartbeats a second, a manager evaluates all servers every 10 ms while any registers, and a survey's ping counts as a cut after 250 ms.
+Only the first showed in a profile, and the main cause was the host: on a quiet one, the same commit is "Before" in the last table.
+
+## Where the time went
+
+`perf` on a start of 1,000 servers that got only about 10 cores, and on 300 idle ones. Another such start had ended in 370 false evictions, 5,878 handshakes that timed out and 5,404 replaced connections.
+
+| Process | Cost | Cause | Change |
+|---|---|---|---|
+| Server, start | 12% in the name cache, and two wake-ups per address | Each thread prefetched all 1,000 addresses, one per millisecond, although they were numeric. With names that is a million DNS queries a second. | Numeric addresses are skipped, and the interval grows with the servers. |
+| Manager, start | 33% in opening and closing probes | A manager that was 500 ms behind closed the probes of unlisted servers, and opened them again with their next heartbeat. | They stay for 5 s. |
+| Manager, start | 14% in accepting | Besides their first connections: pings were unanswered for 2 s, so servers replaced their connections. | From 250 servers on, only a second unanswered ping counts, and pings follow the heartbeats' interval. |
+| Manager, idle | 30% in waking up | It polled every 250 us, as a busy server does. | It polls every 2 ms while busy, and only with 160 connections or more. |
+| Decision after all restart | 110 of 159 ms | Two lookups for each pair of a writer and a server. | A comparison of the records comes first: 33 ms. |
+
+Only the last change was timed alone.
+
+## Timeouts under overload
+
+The adaptive timeout ended at the failure timeout, so servers that were merely 500 ms late were evicted, and each eviction added maps, handshakes and copies. One rule now covers silence, cuts, surveys and stalls:
+from 32 servers on, no timeout is below ten times the recent jitter of the median server. Jitter counts up to 250 ms, so that is at most 2.5 s. Crash verdicts need no timeout, and are unchanged.
+
+| Option | Verdict |
+|---|---|
+| The jitter of the worst sixteenth | A zone that pauses briefly would delay the next real eviction for seconds. Rejected on paper. |
+| Servers report how late their timers run | It ignores a late manager and a slow network, and needs a new field. Rejected on paper. |
+| **The median of the gaps between heartbeats** | Chosen. A zone is a minority. **The cost:** after a delay of the whole cluster or of all managers, a power loss takes up to 2.5 s to detect, falling to 500 ms within 7 s. |
+
+## Results on a quiet host
+
+Three alternating runs of each commit on 32 cores, with the load described above for 10 s. "Before" is fd38a19, and "after" is c74b671.
+
+| Case | Aim | Before | After |
+|---|---|---|---|
+| 1,000 servers are healthy | 10 s | 4.2, 3.1, 3.2 s | 2.8, 3.4, 3.3 s |
+| Their false evictions | 0 | 74, 2, 0 | 0, 0, 0 |
+| The busiest manager's CPU, 3 to 8 s later | 15% | 34.6, 25.3, 25.6% | 16.3, 15.4, 14.2% |
+| All servers' CPU time until then | | 284, 192, 202 s | 144, 147, 145 s |
+| A crash while 512 grow by a quarter: longest call | 500 ms | 544, 534, 373 ms | 460, 465, 519 ms |
+| A zone of 256 is killed: longest call | 1 s | 486, 533, 540 ms | 440, 418, 816 ms |
+| Its other evictions | 0 | 2, 0, 0 | 0, 1, 0 |
+
+A third of 144 servers on 6 cores served 1.5 s after their pause, and no other was evicted (one run). The longest decision at 1,000 servers takes 47 ms, for a doubling (one run, on a busy host).
+
+**What stands in the way.** An idle server takes 1% of a core, two thirds of it in the system calls and wake-ups of its pings and heartbeats, so 1,000 need 10 cores before any work. On 4 cores they still evicted 13 servers in 20 s.
+An idle manager at 300 servers spends a third of its time on heartbeats, and a fifth in passes over all servers. The longest call of a growth was not profiled.

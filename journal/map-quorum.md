@@ -50,22 +50,38 @@ in 280 s with four servers. Starting from any map, and fixing the silent server 
 
 A scheduler that requeues a job creates a new etcd, and the servers refill it from their stop files. That recovery waited for every server that
 might have data, including one that had lost power long before and had been replaced. Such a server reveals an old directory only if every server of
-every range has an old one, which is a return to a backup. If all of those have stop markers, the patch makes the others no witnesses. With disk durability a stop
+every range has an old one, which is a return to a backup. If all of those have stop markers, the others are no witnesses. With disk durability a stop
 leaves no marker, so the old rule remains there.
+
+## The voters in the map
+
+A first version kept two sorted lists of ids, which every delta would have repeated: 16 KB for each of 1,000 servers. Two flags in a server's record cost a delta nothing unless they change.
+A later process proves the end of a voter only once it has adopted a map that lists the voter, because delayed heartbeats make an earlier process on the directory look alive too.
 
 ## The state of the patch
 
+It applies to today's code, but was last built before merges of ranges and rolling upgrades were added. All results are from those earlier builds.
+
 | Check | Result |
 |---|---|
-| The simulator's scenarios, with five new ones | All pass but `UnsavedModel.OnlyACheckpointThatBeganAfterTheRestartEndsTheSyncedEpochs`, seed 10. Its single checkpoint attempt is aborted, four seconds after the last map. A retryable failure is likely, but was not confirmed. |
-| 6,000 seeds, before the fix for pruned voters | 2 stalls. They look like the wait of a last survivor, for which the simulator's operator now restarts or removes a voter. |
-| 20,000 seeds, ended by a timeout after seed 15,450 | No stall. Seed 15450 reports a false loss: two members of a synced epoch crash while two joiners have hung disks. It is not known whether the voters cause that. |
-| Real processes | Not run. The patch adds `test_server_is_replaced_after_a_power_loss_together_with_two_managers`, and unmarks the election test. |
+| 116,000 seeds, on three bases | No loss or wrong value, and three stalls: see below. The false loss of seed 15450 on a much earlier base did not recur, and was never diagnosed. |
+| The simulator's scenarios, with four new ones | All pass. `CatchUp.APausedMemberReturnsWithoutACopy` needed twice the rows: its replay log outgrew them on 4 of 60 seeds, and on 1 of 60 without the patch. |
+| The three cluster tests that the patch adds or unmarks | 20 of 20 runs each, with five servers so that a false eviction leaves four voters. |
+| About 400 other cluster tests | One failed by a race in the test, and one failure was not identified. |
+| `benchmarks/random_incidents.py`, 247 incidents with memory and disk durability | 245 needed no operator. In the other two, a node ended outside the incident, in the same second in two clusters, without a log line. A reused pid in the harness is suspected. |
+
+After a power loss of most managers and a server, the longest step took about 3 s, and up to 23 s on the overloaded machine.
+
+Neither kind of stall involves the voters, as far as the traces show. Neither was reproduced without the patch, or fixed.
+
+- **Two seeds:** a worker pipelines large pushes beyond the limit of `DiskAdmission`. After each recovery its oldest push goes through a gateway, and younger ones reach the heads first and take the turn.
+  A head then has the same worker aborted, which resends in the same order, without end.
+- **One seed:** with one replica, and so no voters, three of five servers lose power. They have no chain neighbour, and no map ever evicts them. The managers hear fewer than half, so they are no witnesses
+  and probably therefore recover no dead worker, and `sync` never ends.
 
 Before a merge:
 
-- Diagnose those two failures, and finish the sweep. Run the seeded bugs, the unit tests and the cluster tests, of which some may count map versions.
+- Fix those stalls, and run a clean sweep of 50,000 seeds and all cluster tests on today's code.
 - Run a Slurm requeue after a repaired failure, and add a test for a recovery that omits a drained server.
-- `LosesNothingIfAnOperatorRemovesAMemberThatIsGone` now uses three servers, since four need no operator. Have that replacement checked.
-- `faults/rollback_limit.cc` still assumes that a recovery hears every listed server after a complete stop.
-- State both rules in operations.md, architecture.md and guarantees.md.
+- `LosesNothingIfAnOperatorRemovesAMemberThatIsGone` now uses three servers, since four need no operator. Have that and the changed tests above checked.
+- Remove the two known issues from the README, and state in guarantees.md that a last survivor waits.
