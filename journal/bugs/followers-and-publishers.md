@@ -8,5 +8,6 @@
 | After `publish` restarted without `--job`, `apply_deltas` raised, but served the new rows with the old layers | It looked for the job after the merge | It checks the version's tables first | The same |
 | `apply_deltas` hung in a child that was forked while another thread was in `hold_version` | The child inherits the locks and any partial merge, but not the threads | The child closes each snapshot that a lost thread has used. That does not depend on timing | `test_forked_child_refuses_a_snapshot_that_another_running_thread_has_used` |
 | After the output was emptied, no follower could open it for up to `--full-interval`, and `publish` could not start on it | Deltas continued without their full version | A missing manifest gives a full version | `test_publisher_adds_a_full_version_after_the_last_is_deleted` |
+| With 8 threads on one snapshot's `Dense` with batch normalization, 7 of 9,714 predictions were wrong | Each pass in evaluation mode replaced the buffers' storage, and so freed what another thread was reading | Equal values keep their storage | `test_forward_pass_keeps_the_storages_that_another_thread_may_read` |
 
-**Remaining limit.** If a version has the job, but its state does not fit the objects, `apply_deltas` raises after the rows have advanced.
+**Remaining limits.** Values that do change still replace their storage. Threads that share a `Dense` therefore need `hold_version` on a follower, and a lock on a live client. If a version has the job, but its state does not fit the objects, `apply_deltas` raises after the rows have advanced.

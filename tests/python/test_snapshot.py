@@ -111,6 +111,16 @@ def test_snapshot_equals_the_live_model(saved_model, tmp_path, options):
         item.pull(IDS)
 
 
+def test_forward_pass_keeps_the_storages_that_another_thread_may_read(saved_model):
+    with chainps.open_checkpoint(saved_model[0]) as snapshot:
+        model = Ranker(snapshot)
+        predict(model)
+        tensors = [*model.shared.parameters(), *model.shared.buffers()]
+        aliases = [tensor.detach() for tensor in tensors]  # They prevent the reuse of an address.
+        predict(model)
+        assert [tensor.data_ptr() for tensor in tensors] == [alias.data_ptr() for alias in aliases]
+
+
 def test_snapshot_refuses_writes_and_unknown_names(saved_model, tmp_path):
     checkpoint, _ = saved_model
     with chainps.open_checkpoint(checkpoint) as snapshot:

@@ -310,7 +310,10 @@ class DenseStore:
     def _set_buffers(self, values_by_key: Mapping[str, Rows]) -> None:
         for key, values in values_by_key.items():
             buffer = self._module.get_buffer(key)
-            buffer.data = decode_buffer(values.copy(), buffer)
+            new_data = decode_buffer(values.copy(), buffer)
+            # Replacing the data frees its storage, which the forward pass of another thread may be reading.
+            if buffer.is_inference() or not torch.equal(new_data, buffer):
+                buffer.data = new_data
             self._known_values[key] = encode_buffer(buffer)
 
     def publish_buffers(self) -> None:
