@@ -43,14 +43,17 @@ capacity that the backlog needs. The last variant saves about a second, but doub
 
 ## A later measurement
 
-Alternating runs on a Zen 3 machine whose host withheld CPU time in five of six. No code had been changed for these cases, and no run had a violation.
+**Catch-up has become slower, and the cause is open.** Alternating runs on an idle Zen 3 machine, none with a violation. No code had been changed for these cases.
 
-| | 3d58bc7 | b50d5d4 |
+| | 3d58bc7 | ee1753b |
 |---|---|---|
-| CPU seconds withheld | 14, 221, 198 | 246, 283, 164 |
-| `crash_near_capacity.py --capacity-interval-ms 151`: catch-up, s | 4.4, 9.1, 6.2 | 8.8, 8.5, 9.8 |
-| Its repair, s | 2.0, 2.1, 2.1 | 2.2, 2.3, 2.3 |
-| `limited_copy.py --scale 2 --failures 2`: push p99 during the copy, ms | 46, 1,118, 344 | 1,008, 2,204, 975 |
+| `crash_near_capacity.py --capacity-interval-ms 151`: catch-up, s | 2.9, 3.3, 2.9 | 4.6, 7.1, 3.1 |
+| Its repair, s | 1.8, 1.7, 1.7 | 1.9, 2.3, 1.9 |
+| Its server CPU per pair, us | 75, 74, 74 | 77, 79, 75 |
+| `limited_copy.py --scale 2 --failures 2`: push p99 during the copy, ms | 62, 50, 44 | 50, 49, 86 |
 
-The run with 2,204 ms also evicted a third server. The later commit had no undisturbed run, so this neither shows nor excludes a regression. The goal is out of reach while a repair takes 2 s: four servers carry 80% of the
+The longer repair is the suspect, since the backlog grows throughout it. An earlier series, with b50d5d4, ran on a host that withheld 164 to 283 CPU seconds in five of six runs:
+catch-up took 8.8, 8.5 and 9.8 s against 4.4, 9.1 and 6.2, and the limited copy had a p99 of 1,008, 2,204 and 975 ms against 46, 1,118 and 344. The run with 2,204 ms evicted a third server.
+
+The goal is out of reach while a repair takes 2 s: four servers carry 80% of the
 capacity of six meanwhile, so the backlog is at least 0.3 s when the repair ends, and needs over a second more. A joiner that served as a gateway would restore part of that capacity.
