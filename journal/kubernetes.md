@@ -37,4 +37,6 @@ every 20 ms beside a model of 64 MiB. No push was lost or repeated.
 | A drain with network volumes, and with local ones | 0.29 s, 0.31 s |
 | A zone of two nodes loses power | 0.46 s |
 
+A later run of the first test rolled from protocol version 4 to 5 and finalized it, with 0.78 s. A second run of the scaling test had 0.20 s.
+
 The study's own script passes both of its cases, a rollout of the managers before a crash and a scale-down to 32 replicas on each server.

@@ -1,4 +1,6 @@
-"""The image and the Helm chart on a real Kubernetes. `./dev test` omits this file. It requires root and cgroup v1.
+"""The image and the Helm chart on a real Kubernetes. `./dev test` omits this file.
+
+It requires root, cgroup v1, and 15 GB of free disk space, which would otherwise bound the memory limits.
 
 apt-get install --no-install-recommends containerd runc containernetworking-plugins buildah busybox-static
 micromamba create -p build/kubernetes -c conda-forge kubernetes-{server,node,client}=1.34 kubernetes-helm coredns
@@ -32,7 +34,7 @@ RANKS = range(2)
 MAX_STEP_DURATION_S = 2
 MODEL_IDS = np.arange(65_536)
 MODEL_DIM = 256
-VALUES = {"image": "localhost/chainps:1", "server.memory": "1Gi", "server.cpu": "1", "server.gracePeriodSeconds": 60}
+VALUES = {"image": "localhost/chainps:1", "server.memory": "512Mi", "server.cpu": "1", "server.gracePeriodSeconds": 60}
 
 
 class Release(JobProgress):
@@ -173,7 +175,7 @@ def test_rolling_update_of_everything_and_then_a_crash(release):
     release.install({"cluster.checkpoint_interval_s": 5})
     status = release.wait_until_settled(6)
     assert all(domains == NODES for domains in list_chain_domains(status))
-    assert {server["memory_limit_bytes"] for server in status["servers"]} == {(1 << 30) // 5 * 4}
+    assert {server["memory_limit_bytes"] for server in status["servers"]} == {(512 << 20) // 5 * 4}
     assert all("cpu" not in pod["spec"]["containers"][0]["resources"]["limits"] for pod in release.list_pods().values())
     wait_until(release.get_status, lambda status: status["checkpoint"] and not status["checkpoint_error"])
     release.kubernetes.run_kubectl("exec", "chainps-manager-0", "--", "chainps", "status", "--wait", "--timeout=60")
