@@ -10,6 +10,7 @@ import pytest
 import torch
 from torch import nn
 from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
+from torch.multiprocessing.reductions import StorageWeakRef
 
 pytest.importorskip("torch", minversion="2.3")
 
@@ -229,3 +230,22 @@ def test_sync_updates_the_buffers_of_the_inner_module(cluster, client, name):
         trainer(torch.tensor([[1.0], [3.0]]))
         other_client.sync()
         assert evaluator.module.running_mean.item() == 2
+
+
+def test_pull_frees_no_storage_during_the_forward_pass_of_another_thread(client, name):
+    model = build_trained_model(client, name)
+    storages = []
+
+    def pull_on_another_thread(weight):
+        with torch._C.DisableTorchFunctionSubclass():
+            storages.append(StorageWeakRef(weight.untyped_storage()))
+        model._store.tables["weight"].assign(None, [7])
+        thread = threading.Thread(target=model.pull_parameters)
+        thread.start()
+        thread.join()
+        assert not storages[0].expired()
+
+    model.module.edit = pull_on_another_thread
+    with torch.no_grad():
+        assert model() == 7
+    assert storages[0].expired()

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import functools
+import threading
 import weakref
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, cast
@@ -42,6 +43,14 @@ from chainps.torch.writes import (
 _stepping_stores: "weakref.WeakValueDictionary[tuple[int, str], DenseStore]" = weakref.WeakValueDictionary()
 
 
+@dataclasses.dataclass(eq=False)
+class ForwardPass:
+    """Lives as long as the call of `Dense.forward`."""
+
+    thread_id: int = dataclasses.field(default_factory=threading.get_ident)
+    replaced_data: list[torch.Tensor] = dataclasses.field(default_factory=list)
+
+
 class DenseStore:
     """Its parameters report their writes. It finds the others by comparing the tensors with their last known values."""
 
@@ -55,6 +64,7 @@ class DenseStore:
         self._abandoned_windows: dict[str, PushWindow] = {}  # For each parameter, the last whose writes are published.
         self._shared_write_keys: set[str] = set()  # Of those that this rank has written, and the first rank sends.
         self._step_sync_count: int | None = None  # The client's, at the last step.
+        self._forward_passes: weakref.WeakSet[ForwardPass] = weakref.WeakSet()
         self._module = module
         self._name = name
         self._client = settings.client
@@ -242,10 +252,23 @@ class DenseStore:
                 parameter.detach().copy_(torch.from_numpy(values))  # Advances the version, as a local step does.
             elif key in self._stepped_keys or not self._has_known_values(key):
                 # Copying in place would change the graph of an earlier forward pass.
-                parameter.data = torch.from_numpy(values).to(parameter, copy=True)
+                self._replace_data(parameter, torch.from_numpy(values).to(parameter, copy=True))
         self._known_values[key] = values  # A signal handler may have pulled meanwhile.
         self._stepped_keys.discard(key)
         self._updating_keys.discard(key)
+
+    def begin_forward_pass(self) -> ForwardPass:
+        with self._lock:
+            self._forward_passes.add(forward_pass := ForwardPass())
+        return forward_pass
+
+    def _replace_data(self, tensor: torch.Tensor, data: torch.Tensor) -> None:
+        """Invariant: no storage is freed while another thread's forward pass may read it without the GIL."""
+        with self._lock:
+            for forward_pass in self._forward_passes:
+                if forward_pass.thread_id != threading.get_ident():
+                    forward_pass.replaced_data.append(tensor.detach())
+            tensor.data = data
 
     def _keeps_replica(self, key: str) -> bool:
         """The first rank may be ahead or behind with its writes, so the others pull only after a step or on request."""
@@ -311,9 +334,8 @@ class DenseStore:
         for key, values in values_by_key.items():
             buffer = self._module.get_buffer(key)
             new_data = decode_buffer(values.copy(), buffer)
-            # Replacing the data frees its storage, which the forward pass of another thread may be reading.
             if buffer.is_inference() or not torch.equal(new_data, buffer):
-                buffer.data = new_data
+                self._replace_data(buffer, new_data)
             self._known_values[key] = encode_buffer(buffer)
 
     def publish_buffers(self) -> None:
