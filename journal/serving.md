@@ -48,3 +48,16 @@ A follower loads and combines the pending deltas without a lock, reserves memory
 `benchmarks/publish.py` at one eighth of the standard load (31 workers, 3 servers, 2 million rows), with all processes on 6 cores, one run of 35 s at an interval of 10 s:
 a delta has 0.68 million rows, and takes 0.3 s to save, 0.3 to 0.4 s to export and 0.1 to 0.3 s to apply. The lag is at most 10.4 s, or 12.1 s for the delta with the
 whole prefill. Push p99 is 12.0 ms, and the slowest pull of the follower takes 0.22 s.
+
+## At the standard load
+
+**The aim of 15 s is missed.** `benchmarks/publish.py workloads/standard.toml` on e6eeb77, three runs on a quiet Zen 3 machine, without a violation:
+
+| Median lag, s | Longest lag, s | Push p99, ms | The end of the log |
+|---|---|---|---|
+| 26.0 | 48.7 | 12.8 | The publisher was verifying ranges from second 55 until after the load |
+| 10.6 | 34.2 | 7.8 | Lags of 11 to 13 s. A delta of 4.2 million rows and 1.1 GB took 1.5 s to save, 1.4 s to export and 0.3 s to apply |
+| 36.3 | 72.0 | 15.7 | No line from second 51 on. The follower may have applied no delta at all |
+
+The cause is not known, and only the last lines of each log were kept. The publisher starts before the prefill, so 4 GB arrive as deltas or force a
+full version, which delays the next deltas. The next run should keep the whole log, and start the publisher after the prefill too.

@@ -3,7 +3,7 @@
 ## Problem
 
 The [partitioned store](row-partitions.md) took a repair in `workloads/standard.toml` from 2.0-2.5 s to 5.0-5.9 s, and the workloads that create rows to 0.58-0.72 of their throughput.
-About two thirds of the loss in repairs and half of that in creation are recovered. **Both are still slower than in 3d58bc7.**
+About two thirds of the loss in repairs and half of that in creation are recovered. **Creation is still slower than in 3d58bc7, and repairs were in one of two comparisons.**
 
 ## Result
 
@@ -21,6 +21,9 @@ Three alternating runs on a quiet 32-core AMD EPYC virtual machine, without a vi
 
 The commits differ in more than the store, and the last row shows the noise. A smaller repair of 1.4 GB on six cores, before the last change below, took 1.3, 1.0 and 1.5 s, against
 2.8, 2.4 and 3.1 s at first and 0.9, 0.9 and 1.0 s with 3d58bc7.
+
+A later comparison of the whole 60 s workload, with the crash at 25 s, showed no gap: e6eeb77 repaired in 2.0, 2.1 and 2.6 s, and 3d58bc7 in 2.5, 1.9 and 1.9 s, at 113 and 112 us of
+server CPU per pair. The store did not change between the two comparisons, so the host or the time of the crash explains the difference. Which one is not known.
 
 ## Creating a row
 
