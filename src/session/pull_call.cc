@@ -11,6 +11,20 @@ namespace {
 
 /// Bounds the replies that one pull can queue on the servers.
 constexpr size_t kWindowBytes = 16 * kMiB;
+/// A server may look up a whole window in one iteration of its loop. 16 MiB of single floats took 200 ms, and it was
+/// evicted for that.
+constexpr size_t kWindowRowCount = size_t{1} << 19;
+
+/// Whether `request` may follow those whose replies of `requested_bytes` are outstanding.
+bool is_window_open(const RowPartition& partition, const RowSlice& request, size_t requested_bytes) {
+  if (requested_bytes < kWindowRowCount * sizeof(Bfloat16)) return true;
+  size_t reply_bytes = 0;
+  for (RowSlice rest = request; !rest.rows.empty();) {
+    const RowSlice part = rest.take_part();
+    reply_bytes += part.rows.size() * partition.get_part(part.get_part_index()).row_bytes;
+  }
+  return requested_bytes < kWindowBytes && requested_bytes * request.rows.size() <= kWindowRowCount * reply_bytes;
+}
 
 bool is_only_fragment_of_range(std::span<const Buffer> fragments, size_t index) {
   const auto is_first = [](const Buffer& fragment) { return !get_header<RequestHeader>(fragment).is_extra_fragment(); };
@@ -62,8 +76,9 @@ Buffer PullCall::build_request(const RowSlice& slice) const {
 void PullCall::send_requests() {
   if (plan_.pool != nullptr && !bulk_transfer_) bulk_transfer_.emplace(get_router());
   const Router::Batch batch(get_router());
-  for (; next_request_ < plan_.requests.size() && requested_bytes_ < kWindowBytes; ++next_request_) {
+  for (; next_request_ < plan_.requests.size(); ++next_request_) {
     const RowSlice& slice = plan_.requests[next_request_];
+    if (!is_window_open(plan_.partition, slice, requested_bytes_)) return;
     if (const auto read = fused_reads_.find(slice.arc); read != fused_reads_.end() && read->second.is_answered)
       continue;
     Buffer request = build_request(slice);
