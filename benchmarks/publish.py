@@ -124,7 +124,7 @@ def measure_run(directory: Path, arguments: argparse.Namespace, publish_options:
 
 def follow_versions(output: Path, is_finished: threading.Event) -> list[tuple[float, float]]:
     """Returns the lag and the duration of each pull."""
-    samples = []
+    samples: list[tuple[float, float]] = []
 
     def sample_lags() -> None:
         clock = follower.get_table("clock")
