@@ -50,15 +50,20 @@ def test_max_row_count_bounds_the_ids_that_await_admission(cluster):
     cluster.start("--threads", 1, "--memory-limit", "8MiB", ranges=1)
     metrics_addresses = [server["metrics_address"] for server in cluster.get_status()["servers"]]
 
-    def read_allocated_bytes():
-        return max(read_metrics(address)["chainps_server_allocated_bytes"] for address in metrics_addresses)
+    def read_metric(name):
+        return {read_metrics(address).get(name) for address in metrics_addresses}
+
+    def wait_until_counters_are_reset(gradient_count):
+        # A server may apply a push after flush() has returned, and allocates no counter until then.
+        wait_until(lambda: read_metric('chainps_table_unadmitted_gradients_total{table="item"}') == {gradient_count})
+        wait_until(lambda: max(read_metric("chainps_server_allocated_bytes")) < 1 << 20)
 
     with chainps.connect(cluster.file) as client:
         table = client.create_table("item", 1, row_policy=chainps.RowPolicy(min_push_count=2, max_row_count=1000))
         for ids in np.arange(400_000).reshape(4, -1):  # Their counters would take 11 MiB.
             table.push(ids, np.ones((len(ids), 1), np.float32))
             client.flush()
-            wait_until(read_allocated_bytes, lambda byte_count: byte_count < 1 << 20)
+            wait_until_counters_are_reset(gradient_count=ids[-1] + 1)
         assert table.count_rows() == 0
 
 
