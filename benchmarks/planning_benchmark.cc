@@ -5,7 +5,7 @@
 #include <ctime>
 #include <functional>
 
-#include "membership/map_decision.h"
+#include "membership/decision/map_decision.h"
 #include "ring/placement.h"
 
 namespace chainps {

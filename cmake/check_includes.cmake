@@ -1,5 +1,5 @@
 # Fails if a file in MODULE_DIRECTORY includes a project header from a directory that MODULE_PATTERN does not match.
-file(GLOB paths ${MODULE_DIRECTORY}/*.cc ${MODULE_DIRECTORY}/*.h)
+file(GLOB_RECURSE paths ${MODULE_DIRECTORY}/*.cc ${MODULE_DIRECTORY}/*.h)
 foreach(path ${paths})
   file(STRINGS ${path} includes REGEX "^#include \"")
   list(FILTER includes EXCLUDE REGEX "\"${MODULE_PATTERN}/")

@@ -2,7 +2,7 @@
 # defined already, so modules form no cycle. Its build fails if it includes a header of any other module.
 function(chainps_add_module name)
   set(directory ${PROJECT_SOURCE_DIR}/src/${name})
-  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cc)
   add_library(chainps_${name} STATIC ${sources})
   target_link_libraries(chainps_${name} PUBLIC ${ARGN})
   chainps_use_precompiled_headers(chainps_${name} chainps_common_headers)

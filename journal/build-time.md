@@ -5,7 +5,7 @@ with its tests took 20 CPU minutes, and even small files took 10 s each.
 
 All figures are single runs of g++ 14 at `-O3` on a heavily loaded machine, in user plus system CPU time.
 
-| Change, cumulative | `net/socket.cc` | `chain/admission.cc` | `membership/failure_detector.cc` |
+| Change, cumulative | `net/socket.cc` | `chain/admission.cc` | `membership/detection/failure_detector.cc` |
 |---|---|---|---|
 | fmt in header-only mode | 10.4 s | 11.2 s | 11.3 s |
 | fmt compiled once | 3.6 s | 5.6 s | 5.3 s |

@@ -5,4 +5,4 @@
 - **Cause:** The map names the earlier process, and both commands counted ranges by server id.
 - **Fix:** They count the ranges of every process whose files the server has inherited.
 - **Cost:** None.
-- **Test:** tests/unit/membership/resize_test.cc: `ARestartedServerIsNeededForTheFilesOfItsPredecessor`
+- **Test:** tests/unit/membership/decision/resize_test.cc: `ARestartedServerIsNeededForTheFilesOfItsPredecessor`

@@ -5,7 +5,7 @@
 #include "base/error.h"
 #include "checkpoint/handover.h"
 #include "client/blocking_calls.h"
-#include "membership/server_actions.h"
+#include "membership/decision/server_actions.h"
 
 namespace chainps {
 namespace {

@@ -6,7 +6,7 @@
 #include "cli/options.h"
 #include "etcd/membership.h"
 #include "launcher/local_cluster.h"
-#include "membership/ring_decision.h"
+#include "membership/decision/ring_decision.h"
 
 namespace chainps {
 namespace {

@@ -10,7 +10,7 @@
 #include "base/log.h"
 #include "cli/drain.h"
 #include "client/blocking_calls.h"
-#include "membership/server_actions.h"
+#include "membership/decision/server_actions.h"
 
 namespace chainps {
 namespace {

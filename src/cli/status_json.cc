@@ -3,7 +3,7 @@
 #include "base/containers.h"
 #include "cli/drain.h"
 #include "cli/status_report.h"
-#include "membership/ring_decision.h"
+#include "membership/decision/ring_decision.h"
 
 namespace chainps {
 namespace {

@@ -5,7 +5,7 @@
 #include "cli/drain.h"
 #include "cli/status_report.h"
 #include "cli/text_table.h"
-#include "membership/cluster_status.h"
+#include "membership/status/cluster_status.h"
 
 namespace chainps {
 namespace {

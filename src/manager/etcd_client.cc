@@ -5,7 +5,7 @@
 
 #include "base/error.h"
 #include "etcd/identity.h"
-#include "membership/map_record.h"
+#include "membership/store/map_record.h"
 
 namespace chainps {
 namespace {

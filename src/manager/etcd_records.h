@@ -3,7 +3,7 @@
 #include <string>
 
 #include "manager/etcd_client.h"
-#include "membership/stored_record.h"
+#include "membership/store/stored_record.h"
 
 // Blocking access to typed etcd records. The functions throw Error.
 namespace chainps {

@@ -2,7 +2,7 @@
 
 #include <boost/asio/post.hpp>
 
-#include "membership/stored_record.h"
+#include "membership/store/stored_record.h"
 
 namespace chainps {
 

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "manager/etcd_client.h"
-#include "membership/config_store.h"
+#include "membership/store/config_store.h"
 #include "net/event_loop.h"
 
 namespace chainps {

@@ -7,7 +7,7 @@
 #include "checkpoint/loader.h"
 #include "checkpoint_tools/share_coordinator.h"
 #include "manager/etcd_records.h"
-#include "membership/map_record.h"
+#include "membership/store/map_record.h"
 #include "os/polling.h"
 #include "os/unix_time.h"
 

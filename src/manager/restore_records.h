@@ -2,8 +2,8 @@
 
 #include "checkpoint/restore_shares.h"
 #include "manager/etcd_client.h"
-#include "membership/map_record.h"
-#include "membership/restore_acknowledgements.h"
+#include "membership/store/map_record.h"
+#include "membership/store/restore_acknowledgements.h"
 
 // The etcd records of a restore. The functions throw Error.
 namespace chainps {

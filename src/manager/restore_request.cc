@@ -12,7 +12,7 @@
 #include "checkpoint_tools/verification.h"
 #include "client/blocking_calls.h"
 #include "manager/etcd_records.h"
-#include "membership/map_record.h"
+#include "membership/store/map_record.h"
 #include "os/location.h"
 #include "os/polling.h"
 #include "os/random_id.h"

@@ -5,7 +5,7 @@
 
 #include "base/error.h"
 #include "client/blocking_calls.h"
-#include "membership/rebuild_decision.h"
+#include "membership/decision/rebuild_decision.h"
 
 namespace chainps {
 namespace {

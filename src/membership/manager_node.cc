@@ -1,11 +1,11 @@
 #include "membership/manager_node.h"
 
 #include "base/error.h"
-#include "membership/cluster_status.h"
-#include "membership/move_budget.h"
+#include "membership/decision/move_budget.h"
+#include "membership/decision/server_actions.h"
 #include "membership/prefault_hints.h"
-#include "membership/server_actions.h"
-#include "membership/stored_record.h"
+#include "membership/status/cluster_status.h"
+#include "membership/store/stored_record.h"
 #include "wire/codec.h"
 #include "wire/ping.h"
 

@@ -1,7 +1,7 @@
 #include "membership/server_channels.h"
 
 #include "base/log.h"
-#include "membership/map_recovery.h"
+#include "membership/store/map_recovery.h"
 #include "wire/thread_channels.h"
 
 namespace chainps {

@@ -31,7 +31,7 @@ enum class RecoveryBasis : uint8_t {
   kAcceptedLoss = 2,   // An operator has given up one of them.
 };
 
-/// One recovery of membership/map_recovery.h. It abandons every earlier map with a version above `base_version`.
+/// One recovery of membership/store/map_recovery.h. It abandons every earlier map with a version above `base_version`.
 struct MapRecovery {
   MapVersion base_version{};
   uint64_t tag = 0;  // Random.

@@ -207,7 +207,7 @@ struct RangeConfig {
   /// The members, head first, once all these servers of the ring serve. See ring/chain_planner.h.
   std::vector<ServerId> planned_chain;
   RangeBoundary boundary = RangeBoundary::kPermanent;  // At arc.last.
-  /// The head appends no entry in this epoch, so that a merge can follow. See membership/merge_decision.h.
+  /// The head appends no entry in this epoch, so that a merge can follow. See membership/decision/merge_decision.h.
   bool is_sealed = false;
   /// The map that last merged this range, or the one that it was split from. Indexes and write times start anew there,
   /// so only replicas and files of the same merge_version continue each other.

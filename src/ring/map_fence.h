@@ -7,7 +7,7 @@
 
 namespace chainps {
 
-/// Separates the maps that the store may have lost from those that follow them. See membership/map_recovery.h.
+/// Separates the maps that the store may have lost from those that follow them. See membership/store/map_recovery.h.
 struct MapFence {
   MapVersion min_version{};  // A server that has accepted the fence adopts no older map.
   uint64_t token = 0;        // Random, because a store that is rolled back twice may repeat a `min_version`.

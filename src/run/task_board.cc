@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "membership/stored_record.h"
+#include "membership/store/stored_record.h"
 #include "os/file.h"
 #include "os/polling.h"
 

@@ -4,7 +4,7 @@ list(TRANSFORM modules REPLACE "/.*" "")
 list(REMOVE_DUPLICATES modules)
 set(bench_test_options SHARDS 3) # Each of its three HotRow tests takes about a minute under a sanitizer.
 foreach(module ${modules})
-  file(GLOB sources ${module}/*.cc)
+  file(GLOB_RECURSE sources ${module}/*.cc)
   chainps_add_test(${module}_test chainps_${module} ${sources} ${${module}_test_options})
 endforeach()
 

@@ -1,4 +1,4 @@
-#include "membership/catalog_replies.h"
+#include "membership/catalog/catalog_replies.h"
 
 #include <algorithm>
 #include <functional>

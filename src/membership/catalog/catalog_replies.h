@@ -3,7 +3,7 @@
 #include <deque>
 #include <functional>
 
-#include "membership/server_view.h"
+#include "membership/detection/server_view.h"
 #include "wire/manager_messages.h"
 #include "wire/transport.h"
 

@@ -1,4 +1,4 @@
-#include "membership/drop_completer.h"
+#include "membership/catalog/drop_completer.h"
 
 #include "wire/codec.h"
 

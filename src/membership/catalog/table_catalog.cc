@@ -1,11 +1,11 @@
-#include "membership/table_catalog.h"
+#include "membership/catalog/table_catalog.h"
 
 #include <fmt/ranges.h>
 
 #include "base/error.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
-#include "membership/stored_record.h"
+#include "membership/store/stored_record.h"
 
 namespace chainps {
 namespace {

@@ -7,7 +7,7 @@
 #include <set>
 #include <string>
 
-#include "membership/config_store.h"
+#include "membership/store/config_store.h"
 #include "wire/manager_messages.h"
 #include "wire/registry.h"
 #include "wire/transport.h"

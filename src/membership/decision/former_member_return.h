@@ -1,7 +1,7 @@
 #pragma once
 
-#include "membership/map_decision.h"
-#include "membership/server_view.h"
+#include "membership/decision/map_decision.h"
+#include "membership/detection/server_view.h"
 
 // Decides whether an evicted server that has returned takes its ranges back. These choices affect only the cost of a
 // repair: the tail itself decides whether a joiner gets its replay log or its rows.

@@ -1,4 +1,4 @@
-#include "membership/joiner_choice.h"
+#include "membership/decision/joiner_choice.h"
 
 #include <algorithm>
 #include <functional>

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "membership/move_budget.h"
+#include "membership/decision/move_budget.h"
 
 namespace chainps {
 

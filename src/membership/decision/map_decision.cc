@@ -1,4 +1,4 @@
-#include "membership/map_decision.h"
+#include "membership/decision/map_decision.h"
 
 #include <algorithm>
 #include <set>
@@ -6,13 +6,13 @@
 #include "base/containers.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
-#include "membership/former_member_return.h"
-#include "membership/map_invariants.h"
-#include "membership/merge_decision.h"
-#include "membership/range_decision.h"
-#include "membership/ring_decision.h"
-#include "membership/target_chains.h"
-#include "membership/upgrade_decision.h"
+#include "membership/decision/former_member_return.h"
+#include "membership/decision/map_invariants.h"
+#include "membership/decision/merge_decision.h"
+#include "membership/decision/range_decision.h"
+#include "membership/decision/ring_decision.h"
+#include "membership/decision/target_chains.h"
+#include "membership/decision/upgrade_decision.h"
 #include "ring/chain_order.h"
 #include "ring/placement.h"
 

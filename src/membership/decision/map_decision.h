@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "membership/detection/observations.h"
 #include "membership/manager_settings.h"
-#include "membership/observations.h"
 
 namespace chainps {
 

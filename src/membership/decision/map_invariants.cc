@@ -1,11 +1,11 @@
-#include "membership/map_invariants.h"
+#include "membership/decision/map_invariants.h"
 
 #include <algorithm>
 #include <functional>
 
 #include "base/check.h"
 #include "base/test_hooks.h"
-#include "membership/crash_count.h"
+#include "membership/decision/crash_count.h"
 
 namespace chainps {
 namespace {

@@ -1,4 +1,4 @@
-#include "membership/merge_decision.h"
+#include "membership/decision/merge_decision.h"
 
 #include <algorithm>
 #include <span>

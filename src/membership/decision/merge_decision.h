@@ -1,6 +1,6 @@
 #pragma once
 
-#include "membership/map_decision.h"
+#include "membership/decision/map_decision.h"
 
 // A merge of adjacent ranges with the same members takes three maps.
 //

@@ -1,9 +1,9 @@
-#include "membership/move_budget.h"
+#include "membership/decision/move_budget.h"
 
 #include <cmath>
 #include <set>
 
-#include "membership/server_index.h"
+#include "membership/detection/server_index.h"
 #include "rows/memory_source.h"
 
 namespace chainps {

@@ -2,8 +2,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "membership/observations.h"
-#include "membership/server_view.h"
+#include "membership/detection/observations.h"
+#include "membership/detection/server_view.h"
 
 namespace chainps {
 

@@ -1,13 +1,13 @@
-#include "membership/range_decision.h"
+#include "membership/decision/range_decision.h"
 
 #include <algorithm>
 
 #include "base/containers.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
-#include "membership/crash_count.h"
-#include "membership/joiner_choice.h"
-#include "membership/rebuild_decision.h"
+#include "membership/decision/crash_count.h"
+#include "membership/decision/joiner_choice.h"
+#include "membership/decision/rebuild_decision.h"
 
 namespace chainps {
 namespace {

@@ -3,8 +3,8 @@
 #include <optional>
 #include <string>
 
-#include "membership/move_budget.h"
-#include "membership/observations.h"
+#include "membership/decision/move_budget.h"
+#include "membership/detection/observations.h"
 
 namespace chainps {
 

@@ -1,4 +1,4 @@
-#include "membership/rebuild_decision.h"
+#include "membership/decision/rebuild_decision.h"
 
 #include <algorithm>
 #include <ranges>
@@ -6,7 +6,7 @@
 
 #include "base/containers.h"
 #include "base/test_hooks.h"
-#include "membership/crash_count.h"
+#include "membership/decision/crash_count.h"
 #include "ring/accepted_loss.h"
 #include "ring/restart.h"
 

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "membership/observations.h"
+#include "membership/detection/observations.h"
 
 // Which former member and joiner logs can rebuild a range that has no reachable member. With durability = "disk", the
 // data of a crashed server counts too, once another process has started on its data directory. But a disk does not

@@ -1,12 +1,12 @@
-#include "membership/ring_decision.h"
+#include "membership/decision/ring_decision.h"
 
 #include <algorithm>
 #include <ranges>
 
 #include "base/log.h"
 #include "base/test_hooks.h"
-#include "membership/merge_decision.h"
-#include "membership/move_budget.h"
+#include "membership/decision/merge_decision.h"
+#include "membership/decision/move_budget.h"
 #include "ring/merge_planner.h"
 #include "ring/placement.h"
 #include "ring/restart.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "membership/map_decision.h"
+#include "membership/decision/map_decision.h"
 
 // Decides which servers are in the ring, and which tokens they own. decide_range() then moves the replicas.
 namespace chainps {

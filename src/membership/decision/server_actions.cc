@@ -1,12 +1,12 @@
-#include "membership/server_actions.h"
+#include "membership/decision/server_actions.h"
 
 #include "base/containers.h"
 #include "base/error.h"
-#include "membership/joiner_choice.h"
-#include "membership/move_budget.h"
-#include "membership/ring_decision.h"
-#include "membership/target_chains.h"
-#include "membership/upgrade_decision.h"
+#include "membership/decision/joiner_choice.h"
+#include "membership/decision/move_budget.h"
+#include "membership/decision/ring_decision.h"
+#include "membership/decision/target_chains.h"
+#include "membership/decision/upgrade_decision.h"
 #include "ring/placement.h"
 
 namespace chainps {

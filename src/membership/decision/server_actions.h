@@ -1,6 +1,6 @@
 #pragma once
 
-#include "membership/map_decision.h"
+#include "membership/decision/map_decision.h"
 #include "wire/admin_messages.h"
 
 namespace chainps {

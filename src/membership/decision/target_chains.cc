@@ -1,11 +1,11 @@
-#include "membership/target_chains.h"
+#include "membership/decision/target_chains.h"
 
 #include <algorithm>
 #include <cmath>
 #include <ranges>
 #include <set>
 
-#include "membership/joiner_choice.h"
+#include "membership/decision/joiner_choice.h"
 
 namespace chainps {
 namespace {

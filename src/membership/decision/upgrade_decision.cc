@@ -1,4 +1,4 @@
-#include "membership/upgrade_decision.h"
+#include "membership/decision/upgrade_decision.h"
 
 #include "base/error.h"
 

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "membership/map_decision.h"
+#include "membership/decision/map_decision.h"
 
 // The decisions that set ClusterMap::active_version.
 namespace chainps {

@@ -1,4 +1,4 @@
-#include "membership/crash_detector.h"
+#include "membership/detection/crash_detector.h"
 
 #include <algorithm>
 

@@ -3,8 +3,8 @@
 #include <map>
 #include <vector>
 
-#include "membership/observations.h"
-#include "membership/server_index.h"
+#include "membership/detection/observations.h"
+#include "membership/detection/server_index.h"
 #include "wire/manager_messages.h"
 
 namespace chainps {

@@ -1,4 +1,4 @@
-#include "membership/failure_detector.h"
+#include "membership/detection/failure_detector.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
@@ -7,12 +7,12 @@
 #include "base/containers.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
-#include "membership/former_member_return.h"
-#include "membership/link_faults.h"
-#include "membership/merge_decision.h"
-#include "membership/move_budget.h"
-#include "membership/rebuild_decision.h"
-#include "membership/survey_plan.h"
+#include "membership/decision/former_member_return.h"
+#include "membership/decision/merge_decision.h"
+#include "membership/decision/move_budget.h"
+#include "membership/decision/rebuild_decision.h"
+#include "membership/detection/link_faults.h"
+#include "membership/detection/survey_plan.h"
 
 namespace chainps {
 namespace {

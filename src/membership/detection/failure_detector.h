@@ -4,12 +4,12 @@
 #include <optional>
 #include <vector>
 
-#include "membership/crash_detector.h"
+#include "membership/detection/crash_detector.h"
+#include "membership/detection/observations.h"
+#include "membership/detection/reachability.h"
+#include "membership/detection/server_view.h"
+#include "membership/detection/suspicion.h"
 #include "membership/manager_settings.h"
-#include "membership/observations.h"
-#include "membership/reachability.h"
-#include "membership/server_view.h"
-#include "membership/suspicion.h"
 #include "wire/manager_messages.h"
 
 namespace chainps {

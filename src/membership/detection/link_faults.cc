@@ -1,4 +1,4 @@
-#include "membership/link_faults.h"
+#include "membership/detection/link_faults.h"
 
 #include <algorithm>
 #include <optional>
@@ -8,7 +8,7 @@
 
 #include "base/log.h"
 #include "base/units.h"
-#include "membership/reachability.h"
+#include "membership/detection/reachability.h"
 
 namespace chainps {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "membership/observations.h"
-#include "membership/server_view.h"
+#include "membership/detection/observations.h"
+#include "membership/detection/server_view.h"
 
 // Failures of servers whose heartbeats still arrive: broken chain links and persistent lag.
 namespace chainps {

@@ -1,4 +1,4 @@
-#include "membership/liveness_probe.h"
+#include "membership/detection/liveness_probe.h"
 
 #include "base/test_hooks.h"
 

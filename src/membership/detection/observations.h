@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "membership/server_view.h"
-#include "membership/stored_replicas.h"
+#include "membership/detection/server_view.h"
+#include "membership/detection/stored_replicas.h"
 #include "ring/chain_planner.h"
 #include "wire/control_messages.h"
 

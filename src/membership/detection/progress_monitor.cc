@@ -1,4 +1,4 @@
-#include "membership/progress_monitor.h"
+#include "membership/detection/progress_monitor.h"
 
 #include <algorithm>
 #include <ranges>
@@ -6,7 +6,7 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
-#include "membership/stall_diagnosis.h"
+#include "membership/detection/stall_diagnosis.h"
 
 namespace chainps {
 namespace {

@@ -5,9 +5,9 @@
 #include <optional>
 #include <string>
 
-#include "membership/observations.h"
-#include "membership/server_view.h"
-#include "membership/slow_servers.h"
+#include "membership/detection/observations.h"
+#include "membership/detection/server_view.h"
+#include "membership/detection/slow_servers.h"
 
 namespace chainps {
 

@@ -1,10 +1,10 @@
-#include "membership/reachability.h"
+#include "membership/detection/reachability.h"
 
 #include <algorithm>
 #include <optional>
 #include <set>
 
-#include "membership/survey_plan.h"
+#include "membership/detection/survey_plan.h"
 
 namespace chainps {
 namespace {

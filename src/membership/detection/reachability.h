@@ -5,8 +5,8 @@
 #include <set>
 #include <vector>
 
-#include "membership/observations.h"
-#include "membership/server_view.h"
+#include "membership/detection/observations.h"
+#include "membership/detection/server_view.h"
 
 // Which servers can connect to each other, according to the surveys that the managers request.
 namespace chainps {

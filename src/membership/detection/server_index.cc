@@ -1,4 +1,4 @@
-#include "membership/server_index.h"
+#include "membership/detection/server_index.h"
 
 #include <algorithm>
 

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "membership/server_view.h"
+#include "membership/detection/server_view.h"
 
 namespace chainps {
 

@@ -1,4 +1,4 @@
-#include "membership/server_speed.h"
+#include "membership/detection/server_speed.h"
 
 #include <algorithm>
 #include <vector>

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "membership/server_view.h"
+#include "membership/detection/server_view.h"
 
 namespace chainps {
 

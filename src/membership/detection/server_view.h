@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/containers.h"
-#include "membership/liveness_probe.h"
+#include "membership/detection/liveness_probe.h"
 #include "wire/control_messages.h"
 #include "wire/manager_messages.h"
 #include "wire/stop_messages.h"

@@ -1,4 +1,4 @@
-#include "membership/slow_servers.h"
+#include "membership/detection/slow_servers.h"
 
 #include <algorithm>
 #include <functional>
@@ -6,8 +6,8 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "base/units.h"
-#include "membership/move_budget.h"
-#include "membership/server_speed.h"
+#include "membership/decision/move_budget.h"
+#include "membership/detection/server_speed.h"
 
 namespace chainps {
 namespace {

@@ -5,8 +5,8 @@
 #include <set>
 #include <string>
 
-#include "membership/observations.h"
-#include "membership/server_view.h"
+#include "membership/detection/observations.h"
+#include "membership/detection/server_view.h"
 
 namespace chainps {
 

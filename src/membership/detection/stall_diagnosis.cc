@@ -1,4 +1,4 @@
-#include "membership/stall_diagnosis.h"
+#include "membership/detection/stall_diagnosis.h"
 
 #include "base/test_hooks.h"
 

@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-#include "membership/server_view.h"
+#include "membership/detection/server_view.h"
 
 namespace chainps {
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "membership/server_view.h"
+#include "membership/detection/server_view.h"
 
 namespace chainps {
 

@@ -1,9 +1,9 @@
-#include "membership/survey_plan.h"
+#include "membership/detection/survey_plan.h"
 
 #include <algorithm>
 
 #include "base/hash.h"
-#include "membership/reachability.h"
+#include "membership/detection/reachability.h"
 
 namespace chainps {
 namespace {

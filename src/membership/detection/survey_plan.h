@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "membership/server_view.h"
+#include "membership/detection/server_view.h"
 
 // Chooses the pairs of servers that test their connection. Their number is linear in the number of servers, or the
 // handshakes of a survey would overload the cluster and cause further evictions. See journal/control-plane.md.

@@ -1,10 +1,10 @@
-#include "membership/suspicion.h"
+#include "membership/detection/suspicion.h"
 
 #include <algorithm>
 
 #include "base/log.h"
 #include "base/test_hooks.h"
-#include "membership/former_member_return.h"
+#include "membership/decision/former_member_return.h"
 
 namespace chainps {
 namespace {

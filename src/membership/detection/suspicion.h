@@ -3,8 +3,8 @@
 #include <optional>
 #include <set>
 
-#include "membership/observations.h"
-#include "membership/server_index.h"
+#include "membership/detection/observations.h"
+#include "membership/detection/server_index.h"
 
 namespace chainps {
 

@@ -1,9 +1,9 @@
-#include "membership/cluster_status.h"
+#include "membership/status/cluster_status.h"
 
 #include "base/containers.h"
 #include "base/log.h"
-#include "membership/reachability.h"
-#include "membership/rebuild_decision.h"
+#include "membership/decision/rebuild_decision.h"
+#include "membership/detection/reachability.h"
 
 namespace chainps {
 namespace {

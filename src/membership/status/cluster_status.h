@@ -1,8 +1,8 @@
 #pragma once
 
+#include "membership/detection/progress_monitor.h"
+#include "membership/detection/server_view.h"
 #include "membership/manager_settings.h"
-#include "membership/progress_monitor.h"
-#include "membership/server_view.h"
 #include "wire/admin_messages.h"
 
 namespace chainps {

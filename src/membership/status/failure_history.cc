@@ -1,4 +1,4 @@
-#include "membership/failure_history.h"
+#include "membership/status/failure_history.h"
 
 #include "base/log.h"
 

@@ -1,4 +1,4 @@
-#include "membership/foreign_servers.h"
+#include "membership/store/foreign_servers.h"
 
 #include "base/containers.h"
 #include "base/error.h"

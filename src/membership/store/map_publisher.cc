@@ -1,11 +1,11 @@
-#include "membership/map_publisher.h"
+#include "membership/store/map_publisher.h"
 
 #include "base/check.h"
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
-#include "membership/stored_record.h"
+#include "membership/store/stored_record.h"
 #include "ring/map_delta.h"
 
 namespace chainps {

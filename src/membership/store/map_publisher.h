@@ -7,16 +7,17 @@
 #include <string>
 #include <vector>
 
-#include "membership/config_store.h"
-#include "membership/failure_history.h"
-#include "membership/map_record.h"
-#include "membership/map_recovery.h"
+#include "membership/status/failure_history.h"
+#include "membership/store/config_store.h"
+#include "membership/store/map_record.h"
+#include "membership/store/map_recovery.h"
 #include "wire/transport.h"
 
 namespace chainps {
 
 /// Holds the newest map that a manager knows, and keeps it equal to the stored one: it adopts a newer stored map, and
-/// starts the recovery of membership/map_recovery.h from an older one, which only a rollback of the store can produce.
+/// starts the recovery of membership/store/map_recovery.h from an older one, which only a rollback of the store can
+/// produce.
 class MapPublisher {
  public:
   /// `on_new_map` runs after each adoption, and after the first read even if the store has no map. Its argument tells

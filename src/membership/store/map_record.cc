@@ -1,4 +1,4 @@
-#include "membership/map_record.h"
+#include "membership/store/map_record.h"
 
 namespace chainps {
 namespace {

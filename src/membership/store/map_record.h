@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "membership/stored_record.h"
+#include "membership/store/stored_record.h"
 #include "ring/cluster_map.h"
 #include "ring/map_fence.h"
 

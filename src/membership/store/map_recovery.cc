@@ -1,11 +1,11 @@
-#include "membership/map_recovery.h"
+#include "membership/store/map_recovery.h"
 
 #include <set>
 
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/test_hooks.h"
-#include "membership/cluster_status.h"
+#include "membership/status/cluster_status.h"
 #include "ring/restart.h"
 
 namespace chainps {

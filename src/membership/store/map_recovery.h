@@ -2,10 +2,10 @@
 
 #include <vector>
 
-#include "membership/foreign_servers.h"
-#include "membership/map_decision.h"
-#include "membership/map_record.h"
-#include "membership/server_view.h"
+#include "membership/decision/map_decision.h"
+#include "membership/detection/server_view.h"
+#include "membership/store/foreign_servers.h"
+#include "membership/store/map_record.h"
 #include "ring/map_fence.h"
 
 // A store that was wiped, restored or restarted may have lost maps that servers still follow. A successor of an older

@@ -1,6 +1,6 @@
-#include "membership/owner_allocator.h"
+#include "membership/store/owner_allocator.h"
 
-#include "membership/stored_record.h"
+#include "membership/store/stored_record.h"
 
 namespace chainps {
 

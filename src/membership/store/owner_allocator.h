@@ -4,7 +4,7 @@
 #include <functional>
 #include <string>
 
-#include "membership/config_store.h"
+#include "membership/store/config_store.h"
 #include "wire/registry.h"
 #include "wire/transport.h"
 

@@ -10,7 +10,7 @@
 
 // A record in the ConfigStore is a 32-bit format version followed by one value in the encoding of wire/codec.h:
 //
-//   map         ClusterMap, during a recovery behind the prefix of membership/map_record.h.
+//   map         ClusterMap, during a recovery behind the prefix of membership/store/map_record.h.
 //   owners      The highest OwnerNumber issued.
 //   tables/N    Page N of the catalog's log: a vector of CatalogChange.
 namespace chainps {

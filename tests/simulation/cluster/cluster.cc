@@ -2,8 +2,8 @@
 
 #include "base/containers.h"
 #include "base/test_hooks.h"
-#include "membership/cluster_status.h"
-#include "membership/stored_record.h"
+#include "membership/status/cluster_status.h"
+#include "membership/store/stored_record.h"
 #include "ring/placement.h"
 #include "runtime/trace.h"
 

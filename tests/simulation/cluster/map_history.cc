@@ -4,7 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "cluster/descriptions.h"
-#include "membership/crash_count.h"
+#include "membership/decision/crash_count.h"
 #include "runtime/trace.h"
 
 namespace chainps::simulation {

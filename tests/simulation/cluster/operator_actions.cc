@@ -3,8 +3,8 @@
 #include <set>
 
 #include "base/test_hooks.h"
-#include "membership/map_record.h"
-#include "membership/map_recovery.h"
+#include "membership/store/map_record.h"
+#include "membership/store/map_recovery.h"
 #include "ring/placement.h"
 
 namespace chainps::simulation {

@@ -6,7 +6,7 @@
 #include "checkpoint/loader.h"
 #include "cluster/power.h"
 #include "cluster/server_stops.h"
-#include "membership/stored_record.h"
+#include "membership/store/stored_record.h"
 #include "workload/row_encoding.h"
 
 namespace chainps::simulation {

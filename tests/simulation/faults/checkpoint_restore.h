@@ -2,7 +2,7 @@
 
 #include "checkpoint/restore_shares.h"
 #include "faults/fault.h"
-#include "membership/restore_acknowledgements.h"
+#include "membership/store/restore_acknowledgements.h"
 
 namespace chainps::simulation {
 

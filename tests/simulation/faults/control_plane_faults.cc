@@ -3,7 +3,7 @@
 #include "cluster/operator_actions.h"
 #include "cluster/power.h"
 #include "faults/fault.h"
-#include "membership/stored_record.h"
+#include "membership/store/stored_record.h"
 
 namespace chainps::simulation {
 namespace {

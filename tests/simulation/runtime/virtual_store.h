@@ -3,8 +3,8 @@
 #include <map>
 #include <string>
 
-#include "membership/config_store.h"
-#include "membership/map_record.h"
+#include "membership/store/config_store.h"
+#include "membership/store/map_record.h"
 #include "runtime/virtual_process.h"
 
 namespace chainps::simulation {

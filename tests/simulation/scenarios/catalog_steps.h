@@ -1,6 +1,6 @@
 #pragma once
 
-#include "membership/stored_record.h"
+#include "membership/store/stored_record.h"
 #include "scenarios/scenario.h"
 #include "workload/row_encoding.h"
 

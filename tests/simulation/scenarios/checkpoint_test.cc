@@ -1,4 +1,4 @@
-#include "membership/stored_record.h"
+#include "membership/store/stored_record.h"
 #include "scenarios/checkpoint_steps.h"
 #include "scenarios/scenario.h"
 #include "wire/codec.h"

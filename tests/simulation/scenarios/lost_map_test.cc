@@ -2,7 +2,7 @@
 #include "cluster/operator_actions.h"
 #include "cluster/power.h"
 #include "cluster/server_stops.h"
-#include "membership/map_recovery.h"
+#include "membership/store/map_recovery.h"
 #include "scenarios/catalog_steps.h"
 #include "scenarios/scenario.h"
 #include "workload/operations.h"

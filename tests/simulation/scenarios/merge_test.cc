@@ -4,7 +4,7 @@
 #include "cluster/operator_actions.h"
 #include "cluster/power.h"
 #include "cluster/server_stops.h"
-#include "membership/ring_decision.h"
+#include "membership/decision/ring_decision.h"
 #include "scenarios/scenario.h"
 #include "wire/codec.h"
 

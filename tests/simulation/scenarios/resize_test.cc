@@ -1,5 +1,5 @@
 #include "cluster/operator_actions.h"
-#include "membership/ring_decision.h"
+#include "membership/decision/ring_decision.h"
 #include "scenarios/scenario.h"
 
 namespace chainps::simulation {

@@ -1,6 +1,6 @@
 #include "cluster/operator_actions.h"
 #include "cluster/power.h"
-#include "membership/map_record.h"
+#include "membership/store/map_record.h"
 #include "scenarios/catalog_steps.h"
 #include "scenarios/scenario.h"
 #include "workload/operations.h"

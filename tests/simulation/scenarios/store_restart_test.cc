@@ -4,7 +4,7 @@
 #include "cluster/operator_actions.h"
 #include "cluster/power.h"
 #include "cluster/server_stops.h"
-#include "membership/map_recovery.h"
+#include "membership/store/map_recovery.h"
 #include "scenarios/scenario.h"
 #include "workload/operations.h"
 

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "membership/stored_record.h"
-#include "unit/membership/fake_store.h"
+#include "membership/store/stored_record.h"
+#include "unit/membership/store/fake_store.h"
 #include "unit/ring/test_maps.h"
 #include "unit/session/fake_transport.h"
 

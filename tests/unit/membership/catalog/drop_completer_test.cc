@@ -1,4 +1,4 @@
-#include "membership/drop_completer.h"
+#include "membership/catalog/drop_completer.h"
 
 #include "unit/session/session_fixture.h"
 

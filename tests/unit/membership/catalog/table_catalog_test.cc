@@ -1,8 +1,8 @@
-#include "membership/table_catalog.h"
+#include "membership/catalog/table_catalog.h"
 
 #include <gtest/gtest.h>
 
-#include "unit/membership/fake_store.h"
+#include "unit/membership/store/fake_store.h"
 #include "wire/codec.h"
 
 namespace chainps {

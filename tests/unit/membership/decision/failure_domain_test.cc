@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "membership/progress_monitor.h"
-#include "membership/ring_decision.h"
+#include "membership/decision/ring_decision.h"
+#include "membership/detection/progress_monitor.h"
 #include "unit/ring/test_maps.h"
 
 namespace chainps {

@@ -1,4 +1,4 @@
-#include "membership/former_member_return.h"
+#include "membership/decision/former_member_return.h"
 
 #include <gmock/gmock.h>
 

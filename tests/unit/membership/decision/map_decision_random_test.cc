@@ -4,8 +4,8 @@
 #include <set>
 
 #include "base/containers.h"
-#include "membership/map_decision.h"
-#include "membership/target_chains.h"
+#include "membership/decision/map_decision.h"
+#include "membership/decision/target_chains.h"
 #include "unit/ring/test_maps.h"
 
 namespace chainps {

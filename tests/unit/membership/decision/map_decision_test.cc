@@ -1,9 +1,9 @@
-#include "membership/map_decision.h"
+#include "membership/decision/map_decision.h"
 
 #include <gmock/gmock.h>
 
 #include "base/log.h"
-#include "membership/server_actions.h"
+#include "membership/decision/server_actions.h"
 #include "unit/ring/test_maps.h"
 
 namespace chainps {

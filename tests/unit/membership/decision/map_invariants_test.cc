@@ -1,4 +1,4 @@
-#include "membership/map_invariants.h"
+#include "membership/decision/map_invariants.h"
 
 #include <gtest/gtest.h>
 

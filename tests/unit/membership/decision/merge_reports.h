@@ -1,6 +1,6 @@
 #pragma once
 
-#include "membership/observations.h"
+#include "membership/detection/observations.h"
 
 namespace chainps {
 

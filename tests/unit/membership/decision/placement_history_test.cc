@@ -6,9 +6,9 @@
 #include <ranges>
 #include <set>
 
-#include "membership/ring_decision.h"
-#include "membership/server_actions.h"
-#include "unit/membership/merge_reports.h"
+#include "membership/decision/ring_decision.h"
+#include "membership/decision/server_actions.h"
+#include "unit/membership/decision/merge_reports.h"
 #include "unit/ring/test_maps.h"
 
 namespace chainps {

@@ -1,4 +1,4 @@
-#include "membership/rebuild_decision.h"
+#include "membership/decision/rebuild_decision.h"
 
 #include <gtest/gtest.h>
 

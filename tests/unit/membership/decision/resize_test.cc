@@ -1,10 +1,10 @@
 #include <gmock/gmock.h>
 
 #include "base/log.h"
-#include "membership/move_budget.h"
-#include "membership/ring_decision.h"
-#include "membership/server_actions.h"
-#include "unit/membership/merge_reports.h"
+#include "membership/decision/move_budget.h"
+#include "membership/decision/ring_decision.h"
+#include "membership/decision/server_actions.h"
+#include "unit/membership/decision/merge_reports.h"
 #include "unit/ring/test_maps.h"
 
 namespace chainps {

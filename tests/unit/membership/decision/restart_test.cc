@@ -1,10 +1,10 @@
 // Servers that restart keep their positions in the ring, and room for their own replicas.
 #include <gmock/gmock.h>
 
-#include "membership/move_budget.h"
-#include "membership/range_decision.h"
-#include "membership/ring_decision.h"
-#include "membership/target_chains.h"
+#include "membership/decision/move_budget.h"
+#include "membership/decision/range_decision.h"
+#include "membership/decision/ring_decision.h"
+#include "membership/decision/target_chains.h"
 #include "unit/ring/test_maps.h"
 
 namespace chainps {

@@ -1,8 +1,8 @@
-#include "membership/upgrade_decision.h"
+#include "membership/decision/upgrade_decision.h"
 
 #include <gtest/gtest.h>
 
-#include "membership/map_record.h"
+#include "membership/store/map_record.h"
 #include "unit/ring/test_maps.h"
 
 namespace chainps {

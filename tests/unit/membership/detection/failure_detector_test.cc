@@ -1,4 +1,4 @@
-#include "membership/failure_detector.h"
+#include "membership/detection/failure_detector.h"
 
 #include <gmock/gmock.h>
 

@@ -1,9 +1,9 @@
-#include "membership/slow_servers.h"
+#include "membership/detection/slow_servers.h"
 
 #include <gmock/gmock.h>
 
 #include "base/units.h"
-#include "membership/link_faults.h"
+#include "membership/detection/link_faults.h"
 #include "unit/ring/test_maps.h"
 
 namespace chainps {

@@ -1,8 +1,8 @@
-#include "membership/survey_plan.h"
+#include "membership/detection/survey_plan.h"
 
 #include <gtest/gtest.h>
 
-#include "membership/failure_detector.h"
+#include "membership/detection/failure_detector.h"
 #include "unit/ring/test_maps.h"
 
 namespace chainps {

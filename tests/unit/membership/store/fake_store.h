@@ -4,7 +4,7 @@
 #include <map>
 #include <utility>
 
-#include "membership/config_store.h"
+#include "membership/store/config_store.h"
 
 namespace chainps {
 

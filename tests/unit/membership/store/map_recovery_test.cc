@@ -1,4 +1,4 @@
-#include "membership/map_recovery.h"
+#include "membership/store/map_recovery.h"
 
 #include <gtest/gtest.h>
 

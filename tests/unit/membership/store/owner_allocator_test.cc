@@ -1,9 +1,9 @@
-#include "membership/owner_allocator.h"
+#include "membership/store/owner_allocator.h"
 
 #include <gmock/gmock.h>
 
-#include "membership/stored_record.h"
-#include "unit/membership/fake_store.h"
+#include "membership/store/stored_record.h"
+#include "unit/membership/store/fake_store.h"
 #include "unit/session/fake_transport.h"
 
 namespace chainps {

@@ -1,4 +1,4 @@
-#include "membership/restore_acknowledgements.h"
+#include "membership/store/restore_acknowledgements.h"
 
 #include <gtest/gtest.h>
 
