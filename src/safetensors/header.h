@@ -62,7 +62,7 @@ struct SafetensorsHeader {
 inline constexpr uint64_t kWordsPerInteger = sizeof(int64_t) / sizeof(uint16_t);
 
 /// Whether `spec` is an integer buffer of a PyTorch module, whose elements are the 16-bit words of 64-bit integers. See
-/// python/chainps/torch/buffers.py.
+/// python/chainps/torch/dense_layers/buffers.py.
 bool is_integer_tensor(const TableSpec& spec);
 
 [[nodiscard]] bool has_element_size(const TensorEntry& tensor, size_t element_bytes);

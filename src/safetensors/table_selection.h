@@ -8,7 +8,7 @@
 
 namespace chainps {
 
-/// Starts the name of the table in which python/chainps/torch/job_store.py keeps a job's local state.
+/// Starts the name of the table in which python/chainps/torch/jobs/store.py keeps a job's local state.
 inline constexpr std::string_view kJobTablePrefix = "chainps.job/";
 
 /// Whether the table belongs to a job, a queue or an AveragedDense. Such rows refer to the workers of their cluster.

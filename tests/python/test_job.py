@@ -14,7 +14,7 @@ pytest.importorskip("torch", minversion="2.3")
 
 import chainps
 from chainps.torch import Embedding, Optimizer, resume
-from chainps.torch.job_store import JobStore
+from chainps.torch.jobs.store import JobStore
 
 BATCH_COUNT = 23
 BATCHES = range(BATCH_COUNT)
@@ -196,7 +196,7 @@ def test_initial_weights_cannot_be_loaded_over_a_job(cluster, name):
 
 def test_state_of_many_rows_is_stored_exactly(client, name):
     content = random.Random(0).randbytes(13_000_001)  # More than one assignment.
-    JobStore.open_for_writing(client, name).write_snapshot(chainps.torch.job_record.JobRecord(epoch=7), content)
+    JobStore.open_for_writing(client, name).write_snapshot(chainps.torch.jobs.record.JobRecord(epoch=7), content)
     store = JobStore.open_for_writing(client, name)
     assert store.read_record().epoch == 7
     assert store.read_state() == content

@@ -8,7 +8,7 @@ from job_support import CounterPair, crash_if, load_counter, open_attempt
 
 import chainps
 from chainps.torch import Embedding, keep_server_rows, resume
-from chainps.torch.job_store import JobStore
+from chainps.torch.jobs.store import JobStore
 
 pytestmark = pytest.mark.usefixtures("configure_torch")
 

@@ -9,7 +9,7 @@ from torch.optim import lr_scheduler
 
 import chainps
 from chainps.torch import Dense, Embedding, Optimizer, resume
-from chainps.torch.job_store import JobStore
+from chainps.torch.jobs.store import JobStore
 
 pytestmark = pytest.mark.usefixtures("configure_torch")
 

@@ -25,7 +25,7 @@ pytest.importorskip("torch", minversion="2.3")
 
 import chainps
 from chainps.torch import Dense, Embedding, Optimizer, resume
-from chainps.torch.job_store import JobStore
+from chainps.torch.jobs.store import JobStore
 
 pytestmark = pytest.mark.usefixtures("configure_torch")
 

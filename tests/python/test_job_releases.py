@@ -9,7 +9,7 @@ from test_job_progress import count_batches
 
 import chainps
 from chainps.torch import resume
-from chainps.torch.job_store import JobStore
+from chainps.torch.jobs.store import JobStore
 
 pytestmark = pytest.mark.usefixtures("configure_torch")
 

@@ -23,7 +23,7 @@ from torch.nn.utils import prune
 
 import chainps
 from chainps.torch import Dense, Embedding, Optimizer, overwrite_server_rows, resume
-from chainps.torch.job_store import JobStore
+from chainps.torch.jobs.store import JobStore
 
 pytestmark = pytest.mark.usefixtures("configure_torch")
 

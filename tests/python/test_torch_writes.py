@@ -20,7 +20,7 @@ pytest.importorskip("torch", minversion="2.3")
 
 import chainps
 from chainps.torch import Dense, Embedding, Optimizer, keep_server_rows, overwrite_server_rows, resume
-from chainps.torch.matrix import TableMatrix
+from chainps.torch.embeddings.matrix import TableMatrix
 
 IDS = torch.arange(2)
 

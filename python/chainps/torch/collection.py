@@ -8,7 +8,7 @@ import torch
 from chainps._arguments import check_type
 from chainps.errors import InvalidArgumentError
 from chainps.torch.embedding import EmbeddingBag
-from chainps.torch.fused_bags import pool_fused_bags
+from chainps.torch.embeddings.fused_bags import pool_fused_bags
 from chainps.torch.module import InputIds, ServerModule, match_next_prefetches, run_eagerly, start_pull
 
 

@@ -12,12 +12,12 @@ from chainps.errors import InvalidArgumentError
 from chainps.initializers import Zeros
 from chainps.optimizers import Optimizer
 from chainps.table import Table
-from chainps.torch.dense_state import register_load_hooks
-from chainps.torch.dense_store import DenseStore, ForwardPass
+from chainps.torch.dense_layers.state import register_load_hooks
+from chainps.torch.dense_layers.store import DenseStore, ForwardPass
 from chainps.torch.load_policy import is_keeping_rows, is_omitting_values
 from chainps.torch.module import InputIds, Selection, ServerModule, refuse_tracing, run_eagerly
 from chainps.torch.parameter import select_server_parameters
-from chainps.torch.tables import TableSettings
+from chainps.torch.server_tables.opening import TableSettings
 
 
 class Dense(ServerModule):

@@ -23,8 +23,8 @@ from torch.utils.hooks import RemovableHandle
 
 from chainps.client import Client
 from chainps.errors import ClosedError, UnsupportedOperationError
-from chainps.torch.average_norms import GradientLayout, compute_average_norms
-from chainps.torch.gradient import GradientRows, ServerGradient, sum_rows
+from chainps.torch.gradients.average_norms import GradientLayout, compute_average_norms
+from chainps.torch.gradients.gradient import GradientRows, ServerGradient, sum_rows
 from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import ServerParameter, list_live_parameters, select_server_parameters
 from chainps.torch.ranks import CommonPass, common_passes
@@ -253,6 +253,10 @@ class _PostForward(_WrapperMethod):
         if wrapper._chainps_exchange is not None:
             wrapper._chainps_exchange.watch_outputs(outputs)
         return outputs
+
+
+def _finish_forward(wrapper: Any, inputs: Any, outputs: Any) -> None:
+    """The forward hook of a wrapper that version 0.2 pickled. An unpickled wrapper has no exchange to notify."""
 
 
 class _JoinHookFactory(_WrapperMethod):

@@ -20,21 +20,21 @@ from chainps.client import Client
 from chainps.errors import ConflictError, Error, InvalidArgumentError, UnsupportedOperationError
 from chainps.snapshot import JOB_PREFIX
 from chainps.torch.averaged_dense import AveragedDense
-from chainps.torch.background_save import BackgroundSaver
-from chainps.torch.batches import EpochBatches
-from chainps.torch.job_gate import Gate, JobStatus, get_gate, is_buffering
-from chainps.torch.job_gradients import watch_remaining_gradients
-from chainps.torch.job_objects import JobObjects
-from chainps.torch.job_ranks import Ranks
-from chainps.torch.job_record import Schedule, Slot, find_applied_offsets
-from chainps.torch.job_store import JobStore, make_progress_assignment, record_load
-from chainps.torch.job_stream import ReadShard, Stream, open_stream
+from chainps.torch.jobs.background_save import BackgroundSaver
+from chainps.torch.jobs.batches import EpochBatches
+from chainps.torch.jobs.gate import Gate, JobStatus, get_gate, is_buffering
+from chainps.torch.jobs.gradients import watch_remaining_gradients
+from chainps.torch.jobs.objects import JobObjects
+from chainps.torch.jobs.ranks import Ranks
+from chainps.torch.jobs.record import Schedule, Slot, find_applied_offsets
+from chainps.torch.jobs.store import JobStore, make_progress_assignment, record_load
+from chainps.torch.jobs.stream import ReadShard, Stream, open_stream
 from chainps.torch.load_policy import is_keeping_rows
-from chainps.torch.padding import mask_gradients
+from chainps.torch.jobs.padding import mask_gradients
 from chainps.torch.parameter import ServerParameter, list_live_parameters, select_server_parameters
 from chainps.torch.ranks import find_wrapper_group
-from chainps.torch.trainers import count_other_trainers
-from chainps.torch.writes import forget_loaded_state
+from chainps.torch.server_tables.trainers import count_other_trainers
+from chainps.torch.server_tables.writes import forget_loaded_state
 
 
 def resume(

@@ -10,11 +10,11 @@ import torch
 from torch import distributed
 
 from chainps.table import Ids, Table
-from chainps.torch.gradient import GradientRows, ServerGradient
-from chainps.torch.job_gate import is_buffering
+from chainps.torch.gradients.gradient import GradientRows, ServerGradient
+from chainps.torch.jobs.gate import is_buffering
 from chainps.torch.module import run_eagerly
-from chainps.torch.module_setup import ModuleSetup
-from chainps.torch.trainers import record_training
+from chainps.torch.server_tables.module_setup import ModuleSetup
+from chainps.torch.server_tables.trainers import record_training
 
 
 class ServerParameter(torch.nn.Parameter):

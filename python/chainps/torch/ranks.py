@@ -17,7 +17,7 @@ from chainps._arguments import convert_timeout
 from chainps.client import Client, Updates
 from chainps.errors import TimeoutError
 from chainps.table import Table
-from chainps.torch.table_record import make_step_marks, read_step_marks
+from chainps.torch.server_tables.record import make_step_marks, read_step_marks
 
 _POLL_INTERVAL_S = 0.005
 

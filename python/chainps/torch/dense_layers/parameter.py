@@ -11,7 +11,7 @@ from torch.utils._python_dispatch import is_in_torch_dispatch_mode
 from torch.utils._pytree import tree_leaves
 
 from chainps.table import Ids, Table
-from chainps.torch.gradient import GradientRows
+from chainps.torch.gradients.gradient import GradientRows
 from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import ServerParameter
 

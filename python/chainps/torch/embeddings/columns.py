@@ -18,7 +18,7 @@ from torch.multiprocessing.reductions import StorageWeakRef
 
 from chainps.errors import InvalidArgumentError, NotFoundError
 from chainps.table import pull_counts
-from chainps.torch.call_arguments import list_id_arguments
+from chainps.torch.embeddings.call_arguments import list_id_arguments
 from chainps.torch.module import (
     InputIds,
     PrefetchKey,

@@ -8,11 +8,11 @@ import torch
 
 from chainps.errors import ConflictError, InvalidArgumentError
 from chainps.table import Rows, Table
-from chainps.torch import job_gate
-from chainps.torch.loads import Load
-from chainps.torch.matrix import TableMatrix
-from chainps.torch.sessions import compute_initial_rows
-from chainps.torch.stored_rows import StoredRows, check_free_memory, convert_to_rows
+from chainps.torch.jobs import gate as job_gate
+from chainps.torch.state_dicts.loads import Load
+from chainps.torch.embeddings.matrix import TableMatrix
+from chainps.torch.server_tables.reads import compute_initial_rows
+from chainps.torch.state_dicts.stored_rows import StoredRows, check_free_memory, convert_to_rows
 
 _MAX_MATRIX_BYTES = 1 << 30  # A larger table is saved as StoredRows.
 _MAX_DEVICE_MATRIX_BYTES = 64 << 20  # A larger one stays on the host, because a model's tables may not fit a GPU.

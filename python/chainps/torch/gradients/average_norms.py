@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from torch import distributed
 
 from chainps._native import find_distinct_ids
-from chainps.torch.gradient import NORM_ORDERS, GradientRows
+from chainps.torch.gradients.gradient import NORM_ORDERS, GradientRows
 
 _Key = TypeVar("_Key")
 

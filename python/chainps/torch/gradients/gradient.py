@@ -17,7 +17,7 @@ from chainps._native import find_distinct_ids, sum_rows_by_index
 from chainps.errors import UnsupportedOperationError
 from chainps.torch.module import run_eagerly
 from chainps.torch.ranks import has_other_ranks
-from chainps.torch.virtual_tensor import (
+from chainps.torch.tensors.virtual_tensor import (
     MAX_MATERIALIZED_ELEMENT_COUNT,
     Operator,
     VirtualTensor,

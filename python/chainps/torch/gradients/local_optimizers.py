@@ -19,7 +19,7 @@ from chainps.errors import UnsupportedOperationError
 from chainps.torch.module import run_eagerly
 from chainps.torch.optimizer import Optimizer, list_server_parameters
 from chainps.torch.ranks import has_other_ranks
-from chainps.torch.state_aliases import replace_copied_entries
+from chainps.torch.state_dicts.aliases import replace_copied_entries
 
 _hidden_gradients: weakref.WeakKeyDictionary[torch.optim.Optimizer, list[torch.Tensor | None]] = (
     weakref.WeakKeyDictionary()

@@ -4,9 +4,9 @@ import copy
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from chainps.client import Client
-from chainps.torch.job_ranks import Ranks
-from chainps.torch.job_record import JobRecord
-from chainps.torch.job_store import JobStore
+from chainps.torch.jobs.ranks import Ranks
+from chainps.torch.jobs.record import JobRecord
+from chainps.torch.jobs.store import JobStore
 
 
 class BackgroundSaver:

@@ -12,9 +12,9 @@ import torch
 
 from chainps._arguments import check_type
 from chainps.errors import ArgumentTypeError, ConflictError
-from chainps.torch.job_ranks import Ranks
-from chainps.torch.job_record import JobRecord
-from chainps.torch.job_state import (
+from chainps.torch.jobs.ranks import Ranks
+from chainps.torch.jobs.record import JobRecord
+from chainps.torch.jobs.state import (
     check_replicated_state,
     compute_checksum,
     decode_state,

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator
 import torch
 
 from chainps.client import Client
-from chainps.torch.gradient import ServerGradient
+from chainps.torch.gradients.gradient import ServerGradient
 from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import ServerParameter, list_live_parameters
 from chainps.torch.ranks import wrappers

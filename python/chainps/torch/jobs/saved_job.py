@@ -6,8 +6,8 @@ from typing import Any
 from chainps._arguments import check_type
 from chainps.errors import ArgumentTypeError, NotFoundError
 from chainps.snapshot import JOB_PREFIX, Snapshot, job_loaders
-from chainps.torch.job_state import decode_state, load_state
-from chainps.torch.job_store import JobStore
+from chainps.torch.jobs.state import decode_state, load_state
+from chainps.torch.jobs.store import JobStore
 
 
 def load_saved_objects(snapshot: Snapshot, name: str, objects: Mapping[str, Any]) -> None:

@@ -16,8 +16,8 @@ from chainps.client import Client
 from chainps.errors import ConflictError, NotFoundError
 from chainps.snapshot import JOB_PREFIX
 from chainps.table import Rows, Table
-from chainps.torch.job_record import JobRecord
-from chainps.torch.sessions import pull_rows, split_requests
+from chainps.torch.jobs.record import JobRecord
+from chainps.torch.server_tables.reads import pull_rows, split_requests
 
 _FORMAT_VERSION = 4
 _DIM = 1024

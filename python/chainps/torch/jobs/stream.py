@@ -23,11 +23,11 @@ from chainps.client import Client
 from chainps.errors import InvalidArgumentError, SupersededError, UnsupportedOperationError
 from chainps.queue import Queue, ShardHolder
 from chainps.snapshot import JOB_PREFIX
-from chainps.torch.job_gradients import watch_remaining_gradients
-from chainps.torch.job_objects import JobObjects
-from chainps.torch.job_ranks import Ranks
-from chainps.torch.job_record import JobRecord
-from chainps.torch.job_state import decode_state, encode_state
+from chainps.torch.jobs.gradients import watch_remaining_gradients
+from chainps.torch.jobs.objects import JobObjects
+from chainps.torch.jobs.ranks import Ranks
+from chainps.torch.jobs.record import JobRecord
+from chainps.torch.jobs.state import decode_state, encode_state
 from chainps.torch.parameter import list_live_parameters
 
 ReadShard = Callable[[str, int], Iterable[Any]]

@@ -21,7 +21,7 @@ from chainps.client import Client
 from chainps.errors import SupersededError, TimeoutError
 from chainps.snapshot import Snapshot
 from chainps.table import Rows, Table
-from chainps.torch.sessions import (
+from chainps.torch.server_tables.reads import (
     REQUEST_ELEMENT_COUNT,
     compute_checksum,
     compute_initial_rows,
@@ -29,7 +29,7 @@ from chainps.torch.sessions import (
     pull_rows,
     split_requests,
 )
-from chainps.torch.table_record import (
+from chainps.torch.server_tables.record import (
     CLAIM_ROW,
     TableRecord,
     encode_integer,

@@ -12,10 +12,10 @@ from chainps._arguments import convert_timeout
 from chainps.client import Client
 from chainps.errors import ResourceExhaustedError
 from chainps.table import Table
-from chainps.torch.job_store import list_training_jobs
+from chainps.torch.jobs.store import list_training_jobs
 from chainps.torch.ranks import publish_rank_worker, remove_rank_workers
-from chainps.torch.sessions import get_exact_table
-from chainps.torch.table_record import ORIGIN_ROW, encode_integer, encode_trainer, read_trainers, write_records
+from chainps.torch.server_tables.reads import get_exact_table
+from chainps.torch.server_tables.record import ORIGIN_ROW, encode_integer, encode_trainer, read_trainers, write_records
 
 
 class _Start(NamedTuple):

@@ -14,7 +14,7 @@ from chainps.client import Client
 from chainps.errors import ConflictError
 from chainps.table import Rows, Table
 from chainps.torch.ranks import await_rank_pushes, forget_rank_pushes
-from chainps.torch.sessions import split_requests
+from chainps.torch.server_tables.reads import split_requests
 
 
 class EditKind(enum.Enum):

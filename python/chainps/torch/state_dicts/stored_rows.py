@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from chainps import _native
 from chainps.errors import InvalidArgumentError, ResourceExhaustedError
 from chainps.table import Rows, Table
-from chainps.torch.sessions import split_requests
+from chainps.torch.server_tables.reads import split_requests
 
 
 class StoredRows(NamedTuple):

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from chainps._arguments import convert_ids
 from chainps.client import Client, Updates
 from chainps.table import Ids, Table
-from chainps.torch.job_gate import is_buffering
+from chainps.torch.jobs.gate import is_buffering
 
 
 def is_accelerator(device: torch.device) -> bool:

@@ -1,0 +1,1 @@
+"""The gradients of server parameters, their norms, and how local optimizers skip them."""

@@ -1,0 +1,1 @@
+"""Opens, initializes, reads and overwrites the tables behind the modules."""

@@ -1,0 +1,1 @@
+"""Saves and loads the state dictionaries of modules and optimizers."""

@@ -1,0 +1,1 @@
+"""Tensors without storage, and transfers between the host and a GPU."""
