@@ -12,16 +12,16 @@ if torch.__version__ < "2.3":
     raise ImportError(f"chainps.torch requires PyTorch 2.3 or later, got {torch.__version__}")
 
 from chainps.torch import distributed  # noqa: F401 (it registers hooks)
-from chainps.torch.dense_layers import state as _dense_state
-from chainps.torch.dense_layers import store as _dense_store
-from chainps.torch.gradients import local_optimizers  # noqa: F401 (it registers hooks)
-from chainps.torch.jobs import saved_job  # noqa: F401 (it registers hooks)
 from chainps.torch.averaged_dense import AveragedDense
 from chainps.torch.bag_collection import EmbeddingBagCollection
 from chainps.torch.collection import EmbeddingCollection
 from chainps.torch.dense import Dense
+from chainps.torch.dense_layers import state as _dense_state
+from chainps.torch.dense_layers import store as _dense_store
 from chainps.torch.embedding import Embedding, EmbeddingBag
+from chainps.torch.gradients import local_optimizers  # noqa: F401 (it registers hooks)
 from chainps.torch.job import Job, resume
+from chainps.torch.jobs import saved_job  # noqa: F401 (it registers hooks)
 from chainps.torch.load_policy import keep_server_rows, overwrite_server_rows
 from chainps.torch.module import ServerModule, prefetch
 from chainps.torch.optimizer import Optimizer

@@ -38,15 +38,15 @@ from chainps.initializers import Zeros
 from chainps.optimizers import SGD
 from chainps.snapshot import Snapshot
 from chainps.table import Rows, Table
-from chainps.torch.dense_layers.buffers import INTEGER_INITIALIZER, decode_buffer, encode_buffer
 from chainps.torch.dense import LocalDense
+from chainps.torch.dense_layers.buffers import INTEGER_INITIALIZER, decode_buffer, encode_buffer
 from chainps.torch.load_policy import is_keeping_rows, is_overwriting_rows
 from chainps.torch.module import refuse_tracing, run_eagerly
-from chainps.torch.server_tables.module_setup import ModuleSetup
 from chainps.torch.parameter import select_server_parameters
 from chainps.torch.ranks import wrappers
-from chainps.torch.server_tables.reads import get_exact_table
+from chainps.torch.server_tables.module_setup import ModuleSetup
 from chainps.torch.server_tables.opening import TableSettings
+from chainps.torch.server_tables.reads import get_exact_table
 
 # Starts the name of the table that counts a module's workers. src/safetensors/table_selection.cc omits these.
 _ACTIVITY_PREFIX = "chainps.averaged/"

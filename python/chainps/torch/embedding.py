@@ -23,17 +23,17 @@ from chainps.optimizers import Optimizer
 from chainps.row_policy import RowPolicy
 from chainps.table import Ids, Rows, Table
 from chainps.torch.embeddings.columns import column_predictor
-from chainps.torch.tensors.device import DeviceIds, deduplicate_ids, is_accelerator, use_on_current_stream
-from chainps.torch.load_policy import check_whole_load, entry_checks, is_keeping_rows
-from chainps.torch.state_dicts.loads import check_load
 from chainps.torch.embeddings.matrix import TableMatrix
-from chainps.torch.module import InputIds, Selection, ServerModule, refuse_tracing, run_eagerly
-from chainps.torch.server_tables.reads import compute_initial_rows
-from chainps.torch.state_dicts.aliases import add_copied_entry
-from chainps.torch.server_tables.record import ORIGIN_ROW, encode_integer, write_records
-from chainps.torch.server_tables.opening import TableSettings
 from chainps.torch.embeddings.weight import TableWeight
 from chainps.torch.embeddings.weight_state import convert_entry, save_entry
+from chainps.torch.load_policy import check_whole_load, entry_checks, is_keeping_rows
+from chainps.torch.module import InputIds, Selection, ServerModule, refuse_tracing, run_eagerly
+from chainps.torch.server_tables.opening import TableSettings
+from chainps.torch.server_tables.reads import compute_initial_rows
+from chainps.torch.server_tables.record import ORIGIN_ROW, encode_integer, write_records
+from chainps.torch.state_dicts.aliases import add_copied_entry
+from chainps.torch.state_dicts.loads import check_load
+from chainps.torch.tensors.device import DeviceIds, deduplicate_ids, is_accelerator, use_on_current_stream
 
 _SERVER_ATTRIBUTES = ("client", "_prefetches", "_forward_count")
 

@@ -25,12 +25,12 @@ from chainps.torch.jobs.batches import EpochBatches
 from chainps.torch.jobs.gate import Gate, JobStatus, get_gate, is_buffering
 from chainps.torch.jobs.gradients import watch_remaining_gradients
 from chainps.torch.jobs.objects import JobObjects
+from chainps.torch.jobs.padding import mask_gradients
 from chainps.torch.jobs.ranks import Ranks
 from chainps.torch.jobs.record import Schedule, Slot, find_applied_offsets
 from chainps.torch.jobs.store import JobStore, make_progress_assignment, record_load
 from chainps.torch.jobs.stream import ReadShard, Stream, open_stream
 from chainps.torch.load_policy import is_keeping_rows
-from chainps.torch.jobs.padding import mask_gradients
 from chainps.torch.parameter import ServerParameter, list_live_parameters, select_server_parameters
 from chainps.torch.ranks import find_wrapper_group
 from chainps.torch.server_tables.trainers import count_other_trainers

@@ -13,8 +13,8 @@ from chainps.client import Client
 from chainps.errors import ArgumentTypeError, InvalidArgumentError, UnsupportedOperationError
 from chainps.future import Future
 from chainps.table import Ids, Table
-from chainps.torch.tensors.device import DeviceIds, DevicePull, are_all_equal, deduplicate_ids
 from chainps.torch.jobs.gate import get_gate
+from chainps.torch.tensors.device import DeviceIds, DevicePull, are_all_equal, deduplicate_ids
 
 InputIds: TypeAlias = NDArray[np.uint64] | DeviceIds | None  # The result of `_convert_input`. None for a `Dense`.
 PrefetchKey: TypeAlias = tuple[tuple[int, int], bytes | DeviceIds | None]

@@ -21,17 +21,17 @@ from chainps.errors import (
 )
 from chainps.table import Ids, Table
 from chainps.torch.dense_layers.parameter import DenseParameter
-from chainps.torch.tensors.device import copy_updates_to_host
 from chainps.torch.gradients.gradient import GradientRows
 from chainps.torch.jobs.gradients import check_gradient
 from chainps.torch.load_policy import is_keeping_rows
 from chainps.torch.module import get_common_client, run_eagerly
-from chainps.torch.state_dicts.optimizer_layout import match_table_names, record_table_names
-from chainps.torch.state_dicts.optimizer_state import load_optimizer_states, save_optimizer_state
 from chainps.torch.parameter import ServerParameter, select_server_parameters
 from chainps.torch.ranks import await_rank_pushes, mark_step, shares_session_with_first_rank
-from chainps.torch.state_dicts.copies import StateCopies
 from chainps.torch.server_tables.writes import forget_loaded_state
+from chainps.torch.state_dicts.copies import StateCopies
+from chainps.torch.state_dicts.optimizer_layout import match_table_names, record_table_names
+from chainps.torch.state_dicts.optimizer_state import load_optimizer_states, save_optimizer_state
+from chainps.torch.tensors.device import copy_updates_to_host
 
 # Options of torch.optim that a push cannot carry. Other keys of a group, such as "name", are the program's own.
 _UNSUPPORTED_OPTIONS = frozenset(

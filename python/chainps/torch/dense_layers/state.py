@@ -10,8 +10,8 @@ import torch
 from chainps.torch.dense_layers.parameter import DenseParameter
 from chainps.torch.dense_layers.store import DenseStore
 from chainps.torch.load_policy import check_whole_load, entry_checks, is_keeping_rows, is_omitting_values
-from chainps.torch.state_dicts.loads import check_load
 from chainps.torch.state_dicts.aliases import add_copied_entry
+from chainps.torch.state_dicts.loads import check_load
 
 # The store of each layer inside a `Dense`. A copy of a layer has the hook too, but is local.
 _layers: weakref.WeakKeyDictionary[torch.nn.Module, weakref.ref[DenseStore]] = weakref.WeakKeyDictionary()

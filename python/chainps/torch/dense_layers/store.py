@@ -18,18 +18,17 @@ from chainps._push_window import PushWindow
 from chainps.client import _make_pushes
 from chainps.errors import Error, InvalidArgumentError, NotFoundError, UnsupportedOperationError
 from chainps.table import Rows, Table
-from chainps.torch.jobs import gate as job_gate
 from chainps.torch.dense_layers.buffers import INTEGER_INITIALIZER, decode_buffer, encode_buffer
 from chainps.torch.dense_layers.parameter import DenseParameter, ForwardParameter, StaleParameter, WatchedParameter
+from chainps.torch.dense_layers.write_flags import WriteFlags
+from chainps.torch.jobs import gate as job_gate
 from chainps.torch.load_policy import is_keeping_rows, is_loading, is_overwriting_rows, write_detectors
-from chainps.torch.state_dicts.loads import Load, apply_loads
 from chainps.torch.module import run_eagerly
-from chainps.torch.server_tables.module_setup import UNTRACKED_WRITE, ModuleSetup
 from chainps.torch.parameter import ServerParameter
+from chainps.torch.server_tables.module_setup import UNTRACKED_WRITE, ModuleSetup
+from chainps.torch.server_tables.opening import TableSettings
 from chainps.torch.server_tables.proposals import store_placeholders
 from chainps.torch.server_tables.reads import get_exact_table
-from chainps.torch.server_tables.opening import TableSettings
-from chainps.torch.dense_layers.write_flags import WriteFlags
 from chainps.torch.server_tables.writes import (
     edit_rows,
     follow_edit,
@@ -38,6 +37,7 @@ from chainps.torch.server_tables.writes import (
     is_next_write_skipped,
     send_transform,
 )
+from chainps.torch.state_dicts.loads import Load, apply_loads
 
 # The store that has taken the last step, by the id() of its client and its name.
 _stepping_stores: "weakref.WeakValueDictionary[tuple[int, str], DenseStore]" = weakref.WeakValueDictionary()

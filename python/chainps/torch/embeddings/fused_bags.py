@@ -12,11 +12,11 @@ import torch
 from numpy.typing import NDArray
 from torch.nn.modules import module as torch_module
 
-from chainps.torch.tensors.device import DeviceIds, concatenate_on_current_stream
 from chainps.torch.embedding import EmbeddingBag
+from chainps.torch.embeddings.weight import TableWeight
 from chainps.torch.gradients.gradient import GradientRows, ServerGradient
 from chainps.torch.module import InputIds, ServerModule
-from chainps.torch.embeddings.weight import TableWeight
+from chainps.torch.tensors.device import DeviceIds, concatenate_on_current_stream
 
 aten = torch.ops.aten
 

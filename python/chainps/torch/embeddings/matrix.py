@@ -12,13 +12,13 @@ from chainps._arguments import convert_timeout
 from chainps.errors import UnsupportedOperationError
 from chainps.table import Rows, Table
 from chainps.torch.load_policy import check_whole_load, is_keeping_rows, is_loading, is_overwriting_rows
-from chainps.torch.state_dicts.loads import Load, apply_loads
+from chainps.torch.ranks import await_rank_pushes
 from chainps.torch.server_tables.module_setup import ModuleSetup
 from chainps.torch.server_tables.proposals import store_placeholders
-from chainps.torch.ranks import await_rank_pushes
 from chainps.torch.server_tables.reads import compute_initial_rows, get_exact_table, pull_rows, split_requests
-from chainps.torch.tensors.virtual_tensor import MAX_MATERIALIZED_ELEMENT_COUNT
 from chainps.torch.server_tables.writes import EditKind, edit_rows, load_once, overwrite_rows
+from chainps.torch.state_dicts.loads import Load, apply_loads
+from chainps.torch.tensors.virtual_tensor import MAX_MATERIALIZED_ELEMENT_COUNT
 
 _MAX_TENSOR_ELEMENT_COUNT = 1 << 59  # PyTorch counts a tensor's bytes in 63 bits.
 

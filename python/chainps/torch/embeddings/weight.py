@@ -14,15 +14,15 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 from chainps._native import find_distinct_ids
 from chainps.errors import InvalidArgumentError, UnsupportedOperationError
 from chainps.table import Ids, Rows
-from chainps.torch.tensors.device import use_on_current_stream
+from chainps.torch.embeddings.matrix import ReplacedMatrix, TableMatrix
 from chainps.torch.gradients.gradient import NO_IDS, GradientRows, ServerGradient, sum_by_index
 from chainps.torch.load_policy import is_keeping_rows, is_loading, is_loading_tied_entries
-from chainps.torch.embeddings.matrix import ReplacedMatrix, TableMatrix
 from chainps.torch.module import refuse_tracing, run_eagerly
 from chainps.torch.parameter import ServerParameter
 from chainps.torch.ranks import await_rank_pushes, forget_rank_pushes
-from chainps.torch.tensors.virtual_tensor import Operator, VirtualTensor, iterate_written_tensors, refuse_layout_change
 from chainps.torch.server_tables.writes import EditKind, follow_edit, get_edit_kind, load_once
+from chainps.torch.tensors.device import use_on_current_stream
+from chainps.torch.tensors.virtual_tensor import Operator, VirtualTensor, iterate_written_tensors, refuse_layout_change
 
 aten = torch.ops.aten
 

@@ -8,10 +8,10 @@ import torch
 
 from chainps.errors import ConflictError, InvalidArgumentError
 from chainps.table import Rows, Table
-from chainps.torch.jobs import gate as job_gate
-from chainps.torch.state_dicts.loads import Load
 from chainps.torch.embeddings.matrix import TableMatrix
+from chainps.torch.jobs import gate as job_gate
 from chainps.torch.server_tables.reads import compute_initial_rows
+from chainps.torch.state_dicts.loads import Load
 from chainps.torch.state_dicts.stored_rows import StoredRows, check_free_memory, convert_to_rows
 
 _MAX_MATRIX_BYTES = 1 << 30  # A larger table is saved as StoredRows.

@@ -18,6 +18,7 @@ from chainps.snapshot import Snapshot
 from chainps.table import Rows, Table
 from chainps.torch.jobs import gate as job_gate
 from chainps.torch.load_policy import is_keeping_rows, is_overwriting_rows
+from chainps.torch.ranks import find_wrapper_group, has_other_ranks, publish_rank_worker
 from chainps.torch.server_tables.proposals import (
     TableStatus,
     await_claims,
@@ -26,9 +27,14 @@ from chainps.torch.server_tables.proposals import (
     run_exclusively,
     write_proposal,
 )
-from chainps.torch.ranks import find_wrapper_group, has_other_ranks, publish_rank_worker
+from chainps.torch.server_tables.record import (
+    CLAIM_ROW,
+    encode_integer,
+    forget_system_table,
+    open_system_table,
+    write_records,
+)
 from chainps.torch.state_dicts.copies import StateCopies
-from chainps.torch.server_tables.record import CLAIM_ROW, encode_integer, forget_system_table, open_system_table, write_records
 
 # In-place operators whose result does not depend on the old values.
 _REPLACING_OPERATORS = frozenset(

@@ -12,8 +12,8 @@ from chainps.errors import ConflictError, UnsupportedOperationError
 from chainps.table import Rows, Table
 from chainps.torch.jobs import gate as job_gate
 from chainps.torch.load_policy import is_overwriting_rows
-from chainps.torch.server_tables.module_setup import ModuleSetup
 from chainps.torch.ranks import has_other_ranks
+from chainps.torch.server_tables.module_setup import ModuleSetup
 from chainps.torch.server_tables.reads import compute_checksum, get_exact_table, pull_rows
 from chainps.torch.server_tables.trainers import count_other_trainers, find_other_job, list_trainers
 from chainps.torch.server_tables.writes import load_once, overwrite_rows

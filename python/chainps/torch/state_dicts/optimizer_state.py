@@ -11,12 +11,12 @@ from numpy.typing import NDArray
 
 from chainps.errors import ConflictError
 from chainps.table import Table
-from chainps.torch.state_dicts.loads import Load, apply_loads, check_load
 from chainps.torch.parameter import ServerParameter
 from chainps.torch.server_tables.reads import compute_checksum, get_exact_table, split_requests
-from chainps.torch.state_dicts.copies import StateCopies
-from chainps.torch.state_dicts.stored_rows import StoredRows, convert_to_rows
 from chainps.torch.server_tables.writes import keep_state_after_overwrite, overwrite_rows
+from chainps.torch.state_dicts.copies import StateCopies
+from chainps.torch.state_dicts.loads import Load, apply_loads, check_load
+from chainps.torch.state_dicts.stored_rows import StoredRows, convert_to_rows
 
 # In the entry "worker_steps", which remains because torch.distributed.checkpoint loads only a state with equal keys.
 _VALUES_CHECKSUM_KEY = -(1 << 62)
