@@ -6,6 +6,7 @@
 #include "checkpoint/handover.h"
 #include "client/blocking_calls.h"
 #include "membership/decision/server_actions.h"
+#include "membership/status/move_progress.h"
 
 namespace chainps {
 namespace {
@@ -13,16 +14,6 @@ namespace {
 constexpr Duration kMovePollInterval = 100ms;
 
 }  // namespace
-
-uint64_t count_bytes_in_running_copies(const StatusResponse& status) {
-  uint64_t byte_count = 0;
-  for (const ServerStatus& server : status.servers) {
-    for (const ReplicaReport& replica : server.replicas) {
-      if (replica.phase == ReplicaPhase::kCopying) byte_count += replica.state_bytes;
-    }
-  }
-  return byte_count;
-}
 
 std::vector<ServerId> list_unreleased_servers(const StatusResponse& status) {
   std::vector<ServerId> servers;
@@ -42,17 +33,10 @@ std::string describe_handover(const StatusResponse& status) {
 
 void wait_for_moves(const ClusterFile& cluster, DrainTimeouts timeouts, std::string_view goal,
                     const std::function<bool(const StatusResponse&)>& is_done) {
-  std::pair<MapVersion, uint64_t> last_progress;
-  uint64_t handover_bytes = 0;
-  for (TimePoint progress_time = std::chrono::steady_clock::now();; std::this_thread::sleep_for(kMovePollInterval)) {
+  for (MoveProgress progress(TimePoint::clock::now());; std::this_thread::sleep_for(kMovePollInterval)) {
     const StatusResponse status = fetch_status(cluster, timeouts.manager_call);
     if (is_done(status)) return;
-    const TimePoint now = std::chrono::steady_clock::now();
-    const std::pair progress(status.map.version, count_bytes_in_running_copies(status));
-    if (std::exchange(last_progress, progress) != progress || status.catalog.handover_bytes > handover_bytes)
-      progress_time = now;
-    handover_bytes = std::max(handover_bytes, status.catalog.handover_bytes);  // Each manager has its own count.
-    if (now - progress_time >= timeouts.progress) {
+    if (progress.observe_status(status, TimePoint::clock::now()) >= timeouts.progress) {
       const std::string handover = describe_handover(status);
       throw_error(StatusCode::kTimeout, "no progress for {} s while waiting for {}; {}", to_seconds(timeouts.progress),
                   goal, handover.empty() ? "see 'chainps status'" : handover);

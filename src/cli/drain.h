@@ -13,8 +13,6 @@ struct DrainTimeouts {
   Duration progress = manager_call;  // In which neither the map nor a copy has advanced.
 };
 
-uint64_t count_bytes_in_running_copies(const StatusResponse& status);
-
 /// Returns the draining servers that may be alive, and may have the last copy of a checkpoint's file.
 std::vector<ServerId> list_unreleased_servers(const StatusResponse& status);
 /// Returns an empty string unless the handover of checkpoints to the remaining servers fails.

@@ -11,6 +11,7 @@
 #include "cli/drain.h"
 #include "client/blocking_calls.h"
 #include "membership/decision/server_actions.h"
+#include "membership/status/move_progress.h"
 
 namespace chainps {
 namespace {
@@ -89,15 +90,8 @@ class StopDrain {
     if (end_reason_) throw_error(StatusCode::kCancelled, "{}", *end_reason_);
   }
 
-  /// Any copy counts, because those of this server may be queued behind it. A new map does not: each stop causes one,
-  /// so stalled drains would time out one after another.
   void check_progress(const StatusResponse& status) {
-    const TimePoint now = TimePoint::clock::now();
-    const std::pair progress(count_needed_ranges(status.map, process_.get_id()), count_bytes_in_running_copies(status));
-    if (std::exchange(progress_, progress) != progress || status.catalog.handover_bytes > handover_bytes_)
-      progress_time_ = now;
-    handover_bytes_ = std::max(handover_bytes_, status.catalog.handover_bytes);
-    if (now - progress_time_ < kDrainProgressTimeout) return;
+    if (progress_.observe_status(status, TimePoint::clock::now()) < kDrainProgressTimeout) return;
     const std::string handover = describe_handover(status);
     throw_error(StatusCode::kTimeout, "no replica has moved for {} s{}{}", kDrainProgressTimeout / 1s,
                 handover.empty() ? "" : "; ", handover);
@@ -106,9 +100,7 @@ class StopDrain {
   ServerProcess& process_;
   const TerminationSignals& signals_;
   const TimePoint deadline_;
-  std::pair<size_t, uint64_t> progress_;
-  uint64_t handover_bytes_ = 0;
-  TimePoint progress_time_ = TimePoint::clock::now();
+  MoveProgress progress_{TimePoint::clock::now(), process_.get_id()};
   std::mutex mutex_;  // Protects the members below.
   bool is_saving_ = false;
   std::optional<std::string_view> end_reason_;

@@ -1,9 +1,11 @@
 """Stops of servers whose replicas take longer to copy than a scheduler's grace period."""
 
+import re
 import shutil
 import signal
 import subprocess
 import time
+from datetime import datetime
 
 import numpy as np
 import pytest
@@ -169,18 +171,24 @@ def test_neighbours_complete_their_drains_although_the_next_server_lacks_memory(
     check_rows_without_directories(cluster, neighbours, ids)
 
 
-def test_drains_without_progress_time_out_together(namespace_cluster):
+def list_log_times(cluster, names, pattern):
+    lines = (line for name in names for line in cluster.read_log(name).splitlines())
+    return [datetime.fromisoformat(line.split()[0]).timestamp() for line in lines if re.search(pattern, line)]
+
+
+def test_drains_time_out_ten_seconds_after_the_last_copy(namespace_cluster):
     cluster = namespace_cluster
     start_and_fill_servers(cluster, memory_fraction=0.6)
     stopping = cluster.servers[:6]
     cluster.signal_nodes(signal.SIGTERM, *stopping)
-    exit_times = []
-    for name in stopping:
-        assert cluster.processes[name].wait(60) == 0
-        if "no replica has moved" in cluster.read_log(name):
-            exit_times.append(cluster.processes[name].log_file.stat().st_mtime)
-    assert len(exit_times) >= 2
-    assert max(exit_times) - min(exit_times) < 10  # Each waits for 10 s.
+    assert [cluster.processes[name].wait(60) for name in stopping] == [0] * 6
+    timeout_times = list_log_times(cluster, stopping, "no replica has moved for 10 s")
+    assert len(timeout_times) >= 2
+    # The first stop can start a repair, whose copy extends the other drains. See also the unit test of MoveProgress.
+    progress_times = list_log_times(cluster, stopping, "draining before the exit")
+    progress_times += list_log_times(cluster, cluster.managers, r"joiners \[server-|server-\d caught up")
+    for timeout_time in timeout_times:
+        assert any(5 < timeout_time - progress_time < 15 for progress_time in progress_times)
 
 
 def test_save_that_is_written_during_the_drain_has_every_push(namespace_cluster):
