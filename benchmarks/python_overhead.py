@@ -1,4 +1,4 @@
-"""Times one worker's step through C++ and the Python client. See docs/python.md."""
+"""Times one worker's step through C++ and the Python client. See journal/python-client.md."""
 
 import functools
 import statistics

@@ -62,6 +62,14 @@ CPython ends a daemon thread with `pthread_exit` when it acquires the GIL during
 Its first eight-worker run was not concurrent: worker 0 had finished before the supervisor killed it. Workers now start
 at a barrier, crashes follow worker 0's progress, and the tests require a restart.
 
+## Overhead of the client
+
+    ./dev build release step_benchmark && ./dev run python benchmarks/python_overhead.py
+
+One worker pulled and pushed 1,536 + 512 rows of 64 values in a closed loop, against eight local servers with 64 ranges and three
+replicas, without TLS, on a 32-core AMD EPYC virtual machine. In five alternating runs, the median step took 1.26 ms (1.19 to 1.33) from C++, and
+1.39 ms (1.27 to 1.45) from Python.
+
 ## Overhead of the modules
 
 With fifty tables the modules added 112 us per table to the client's time; local `torch.nn` takes 58 us per table. The
