@@ -1,5 +1,6 @@
 """Times a repair at the standard load while each server's link is limited to twice its training traffic.
 
+The limit also counts packet headers, so a full link shows a share of about 91%.
 Each node has its own network namespace, which needs root, `ip`, `tc` and `nft`. Uses the `chainps` on PATH.
 """
 
