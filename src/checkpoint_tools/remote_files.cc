@@ -48,10 +48,11 @@ class FileClient final : private ConnectionHandler {
     return error.get_status();
   }
 
-  void remove_checkpoint(const std::string& directory) {
+  /// Returns an error if the server answers, but its files remain.
+  Status remove_checkpoint(const std::string& directory) {
     const auto try_remove = [&] { return call_server(encode_message(RemoveCheckpointRequest{directory})).is_done; };
-    if (poll_until(try_remove, timeout_, 10ms)) return;
-    throw_error(StatusCode::kIoError, "server {:?} cannot remove {:?}", server_.name, directory);
+    if (poll_until(try_remove, timeout_, 10ms)) return {};
+    return make_status(StatusCode::kIoError, "server {:?} cannot remove {:?}", server_.name, directory);
   }
 
  private:
@@ -288,10 +289,13 @@ void remove_checkpoints(const ClusterFile& cluster, std::vector<std::string> dir
   Status status;
   for (const ServerInfo& server : list_reachable_servers(cluster, kCheckpointSilenceTimeout)) {
     try {
+      if (std::ranges::all_of(directories, is_object_location)) status = {};  // This server replaces a failed one.
       FileClient client(loop, server, kCheckpointSilenceTimeout);
-      for (const std::string& directory : directories) client.remove_checkpoint(directory);
+      for (const std::string& directory : directories) {
+        if (Status result = client.remove_checkpoint(directory); !result.is_ok()) status = std::move(result);
+      }
       std::erase_if(directories, is_object_location);  // All servers see the same objects.
-      if (directories.empty()) return;
+      if (directories.empty()) break;
     } catch (const Error& error) {
       status = error.get_status();
     }

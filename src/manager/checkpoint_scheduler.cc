@@ -12,6 +12,8 @@ namespace {
 using enum CatalogEntry::State;
 
 constexpr Duration kOutcomeRetryDelay = 200ms;
+/// Invariant: retention delays the next checkpoint by at most this. The wait keeps checkpoints from filling the disk.
+constexpr Duration kMaxRemovalWait = 10s;
 
 bool is_in_directory(const std::filesystem::path& checkpoint, const std::filesystem::path& directory) {
   std::error_code error;
@@ -39,8 +41,9 @@ void remove_obsolete_checkpoints(const ClusterFile& cluster, CatalogStore& store
     // cluster that owns those files.
     return cluster.is_shared_location(directory) && !is_in_directory(directory, cluster.checkpoint_directory);
   });
+  std::ranges::reverse(directories);  // The older ones are empty, or have resisted an earlier removal.
   remove_checkpoints(cluster, directories);
-} catch (const Error& error) {  // The next checkpoint repeats the removal.
+} catch (const std::exception& error) {  // The next checkpoint repeats the removal.
   write_warning("cannot remove the failed or expired checkpoints: {}", error.what());
 }
 
@@ -56,7 +59,8 @@ std::optional<CheckpointParent> choose_periodic_parent(const ClusterFile& cluste
 
 /// Takes the checkpoint whose start the catalog has, records its outcome, and removes the obsolete checkpoints.
 Status complete_checkpoint(const ClusterFile& cluster, CatalogStore& store, CheckpointCatalog catalog,
-                           const std::string& directory, const std::stop_token& stop_token, Duration timeout) {
+                           const std::string& directory, BackgroundTask& removal, const std::stop_token& stop_token,
+                           Duration timeout) {
   const auto send_heartbeat = [&, count = uint64_t{0}](const std::stop_token&) mutable {
     ++count;
     store.update_catalog([&](CheckpointCatalog& value) { value.record_heartbeat(directory, count); });
@@ -87,7 +91,10 @@ Status complete_checkpoint(const ClusterFile& cluster, CatalogStore& store, Chec
         throw;
     }
   }
-  if (!stop_token.stop_requested()) remove_obsolete_checkpoints(cluster, store, catalog);
+  if (!stop_token.stop_requested()) {
+    removal.run_unless_busy([&cluster, &store, catalog] { remove_obsolete_checkpoints(cluster, store, catalog); },
+                            kMaxRemovalWait);
+  }
   heartbeat.reset();
   try {
     store.update_catalog([&](CheckpointCatalog& value) { value.record_heartbeat(directory, std::nullopt); });
@@ -108,7 +115,8 @@ void take_periodic_checkpoint(const ClusterFile& cluster, const std::string& dir
   CatalogStore store{EtcdClient(cluster, timeout)};
   const CheckpointCatalog catalog =
       store.update_catalog([&](CheckpointCatalog& value) { value.record_start(directory); });
-  throw_if_error(complete_checkpoint(cluster, store, catalog, directory, stop_token, timeout));
+  BackgroundTask removal;
+  throw_if_error(complete_checkpoint(cluster, store, catalog, directory, removal, stop_token, timeout));
 }
 
 CheckpointScheduler::CheckpointScheduler(ClusterFile cluster, CatalogStore& store, StatusQuery query_status)
@@ -140,7 +148,8 @@ void CheckpointScheduler::poll_catalog(const std::stop_token& stop_token) {
     if (!has_own_start()) return;
   }
   const std::string directory = std::exchange(unconfirmed_directory_, {});
-  const Status status = complete_checkpoint(cluster_, store_, catalog, directory, stop_token, kCheckpointTimeout);
+  const Status status =
+      complete_checkpoint(cluster_, store_, catalog, directory, removal_, stop_token, kCheckpointTimeout);
   if (!status.is_ok()) write_error("cannot save checkpoint {:?}: {}", directory, status.message);
 }
 

@@ -6,6 +6,7 @@
 #include "checkpoint/periodic_timer.h"
 #include "checkpoint_tools/save.h"
 #include "manager/catalog_store.h"
+#include "os/background_task.h"
 
 namespace chainps {
 
@@ -31,6 +32,7 @@ class CheckpointScheduler {
   bool has_relocated_ = false;
   PeriodicTimer timer_{cluster_.checkpoint_interval_s * 1s};
   std::string unconfirmed_directory_;  // Of the last start, which etcd may have applied without confirming it.
+  BackgroundTask removal_;
   std::jthread thread_;
 };
 

@@ -183,6 +183,28 @@ def test_a_failed_checkpoint_aborts_its_uploads(fault_proxy, object_store, clust
     wait_until(lambda: (object_store.count_unfinished_uploads(), object_store.list_keys()) == (0, []))
 
 
+def test_an_undeletable_checkpoint_stops_neither_checkpoints_nor_retention(
+    fault_proxy, object_store, tmp_path, start_process, reserve_ports
+):
+    def protect_first_manifest(request):
+        path = urllib.parse.urlsplit(request.path).path
+        if classify_request(request) == "manifest":
+            manifest_keys.setdefault(path.removeprefix("/bucket/"))
+        is_protected = request.command == "DELETE" and path.removeprefix("/bucket/") in list(manifest_keys)[:1]
+        return (403, {}, format_error("AccessDenied")) if is_protected else None
+
+    manifest_keys = {}  # In the order of their checkpoints.
+    fault_proxy.intercept = protect_first_manifest
+    cluster = Deployment(tmp_path / "cluster", start_process, reserve_ports)
+    cluster.start_nodes("--checkpoint-dir", f"{BUCKET_URL}/run", "--checkpoint-interval", 1)
+    with chainps.connect(cluster.file) as client:
+        client.create_table("item", 1)
+    first_key, second_key = wait_until(lambda: list(manifest_keys), lambda keys: len(keys) >= 4)[:2]
+    assert first_key in wait_until(object_store.list_keys, lambda keys: second_key not in keys)
+    fault_proxy.intercept = lambda request: None
+    wait_until(object_store.list_keys, lambda keys: first_key not in keys)
+
+
 def read_missing_checkpoint(tmp_path):
     return get_error("export", f"{BUCKET_URL}/missing", "--output", tmp_path / "exported")
 
