@@ -1,10 +1,7 @@
 #include "checkpoint_tools/directory.h"
 
-#include <atomic>
-
 #include "checkpoint_tools/blocking_store.h"
 #include "os/location.h"
-#include "os/parallel.h"
 
 namespace chainps {
 
@@ -20,20 +17,7 @@ void CheckpointDirectory::verify_ranges() const {
 }
 
 void CheckpointDirectory::process_ranges(const std::function<void(const IndexSource&)>& task) const {
-  constexpr size_t kMaxThreadCount = 8;
-  const size_t range_count = get_manifest().ranges.size();
-  std::atomic<size_t> next_index = 0;
-  run_in_parallel(kMaxThreadCount, [&](size_t /*thread_index*/, size_t /*thread_count*/) {
-    try {
-      task([&] {
-        const size_t index = next_index++;
-        return index < range_count ? std::optional(index) : std::nullopt;
-      });
-    } catch (...) {
-      next_index = range_count;
-      throw;
-    }
-  });
+  distribute_indexes(get_manifest().ranges.size(), kMaxThreadCount, task);
 }
 
 }  // namespace chainps

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "checkpoint/chain.h"
+#include "os/parallel.h"
 
 namespace chainps {
 
@@ -10,6 +11,8 @@ namespace chainps {
 /// Error that names the file.
 class CheckpointDirectory {
  public:
+  static constexpr size_t kMaxThreadCount = 8;
+
   /// `manifest` is for a directory whose manifest is yet to be written.
   explicit CheckpointDirectory(const std::filesystem::path& location, std::optional<Manifest> manifest = {});
 
@@ -30,7 +33,6 @@ class CheckpointDirectory {
   void verify_ranges() const;
 
   /// Calls `task(take_index)` on several threads. `take_index` returns each range's index once, then nullopt.
-  using IndexSource = std::function<std::optional<size_t>()>;
   void process_ranges(const std::function<void(const IndexSource& take_index)>& task) const;
 
  private:

@@ -1,6 +1,7 @@
 #include "os/parallel.h"
 
 #include <algorithm>
+#include <atomic>
 #include <future>
 
 #include "os/resources.h"
@@ -13,6 +14,22 @@ void run_in_parallel(size_t max_thread_count, const std::function<void(size_t, s
   for (size_t index = 0; index < thread_count; ++index)
     results[index] = std::async(std::launch::async, task, index, thread_count);
   for (std::future<void>& result : results) result.get();
+}
+
+void distribute_indexes(size_t index_count, size_t max_thread_count,
+                        const std::function<void(const IndexSource&)>& task) {
+  std::atomic<size_t> next_index = 0;
+  run_in_parallel(max_thread_count, [&](size_t /*thread_index*/, size_t /*thread_count*/) {
+    try {
+      task([&] {
+        const size_t index = next_index++;
+        return index < index_count ? std::optional(index) : std::nullopt;
+      });
+    } catch (...) {
+      next_index = index_count;
+      throw;
+    }
+  });
 }
 
 }  // namespace chainps

@@ -96,41 +96,46 @@ class TableWriter {
 
 class CheckpointRows final : public RowSource {
  public:
-  explicit CheckpointRows(const CheckpointDirectory& checkpoint) : checkpoint_(checkpoint) {}
+  explicit CheckpointRows(const CheckpointDirectory& checkpoint)
+      : checkpoint_(checkpoint), readers_(checkpoint.get_manifest().ranges.size()) {}
 
-  [[nodiscard]] CheckpointId get_parent() const override { return {}; }
-  void scan_range(size_t range_index, const RecordSink& row_sink, const DeletionSink& /*deletion_sink*/) override {
-    read_range(range_index, row_sink);
+  [[nodiscard]] ExportPlan get_plan() const override {
+    return ExportPlan::describe_checkpoint(checkpoint_.get_manifest(), {});
   }
+
+  void scan_range(size_t range_index, const CountSink& count_sink, const DeletionSink& /*deletion_sink*/) override {
+    readers_[range_index] = std::make_unique<RangeReader>(checkpoint_.open_range(range_index));
+    readers_[range_index]->read_records([&](const TableRecord& table, ImportLayout layout, auto records) {
+      if (layout != ImportLayout::kPushCounters)
+        count_sink(table, records.size() / get_record_bytes(table.spec, layout));
+    });
+  }
+
   void read_range(size_t range_index, const RecordSink& sink) override {
-    checkpoint_.open_range(range_index).read_rows(sink);
+    std::exchange(readers_[range_index], nullptr)->read_rows(sink);
   }
 
  private:
   const CheckpointDirectory& checkpoint_;
+  std::vector<std::unique_ptr<RangeReader>> readers_;  // Opening one reads its whole file, so both passes share it.
 };
 
 /// Reads each range twice: the first pass counts its rows, which gives it its own part of each tensor to write.
 class Exporter {
  public:
-  Exporter(const CheckpointDirectory& checkpoint, RowSource& source, const std::string& output_location,
-           const ExportOptions& options)
-      : checkpoint_(checkpoint),
-        manifest_(checkpoint.get_manifest()),
-        source_(source),
-        options_(options),
-        files_(output_location) {
-    for (const TableRecord& table : manifest_.tables) {
+  Exporter(RowSource& source, const std::string& output_location, const ExportOptions& options)
+      : plan_(source.get_plan()), source_(source), options_(options), files_(output_location) {
+    for (const TableRecord& table : plan_.tables) {
       if (!options.selection.contains_table(table.spec)) continue;
       group_indexes_[table.id] = groups_.size();
       groups_.push_back(define_group(table));
     }
-    row_indexes_.assign(manifest_.ranges.size(), std::vector<uint64_t>(groups_.size()));
+    row_indexes_.assign(plan_.range_count, std::vector<uint64_t>(groups_.size()));
     deleted_ids_.resize(groups_.size());
   }
 
   ExportSummary run_export() {
-    const ExportOrigin origin{manifest_.id, source_.get_parent(), manifest_.unix_time_s};
+    const ExportOrigin& origin = plan_.origin;
     std::ignore = ExportLayout(groups_, origin, options_.max_shard_bytes);  // Refuses bad options before any read.
     ExportSummary summary;
     run_pass("Verified", [this](size_t range_index) { count_rows(range_index); });
@@ -164,7 +169,7 @@ class Exporter {
   }
 
  private:
-  [[nodiscard]] bool is_delta() const { return source_.get_parent() != CheckpointId{}; }
+  [[nodiscard]] bool is_delta() const { return plan_.origin.parent != CheckpointId{}; }
 
   /// The values are the last column.
   [[nodiscard]] TensorGroup define_group(const TableRecord& table) const {
@@ -187,7 +192,7 @@ class Exporter {
 
   void run_pass(std::string_view verb, const std::function<void(size_t range_index)>& process_range) {
     size_t finished_count = 0;
-    checkpoint_.process_ranges([&](const auto& take_index) {
+    distribute_indexes(plan_.range_count, plan_.max_thread_count, [&](const IndexSource& take_index) {
       while (const auto range_index = take_index()) {
         process_range(*range_index);
         const std::scoped_lock lock(mutex_);
@@ -195,26 +200,24 @@ class Exporter {
         const auto now = std::chrono::steady_clock::now();
         if (!options_.report_progress || now < report_time_ + 1s) continue;
         report_time_ = now;
-        options_.report_progress(fmt::format("{} {} of {} ranges.", verb, finished_count, manifest_.ranges.size()));
+        options_.report_progress(fmt::format("{} {} of {} ranges.", verb, finished_count, plan_.range_count));
       }
     });
   }
 
-  /// Returns a sink that calls `visitor(group_index, records)` for the selected tables.
-  [[nodiscard]] RecordSink select_records(std::function<void(size_t, std::span<const std::byte>)> visitor) const {
-    return [this, visitor = std::move(visitor)](const TableRecord& table, std::span<const std::byte> records) {
+  /// Returns a sink that calls `visitor(group_index, rows)` for the selected tables.
+  [[nodiscard]] auto select_tables(auto visitor) const {
+    return [this, visitor](const TableRecord& table, auto rows) {
       if (options_.stop_token.stop_requested()) throw_error(StatusCode::kCancelled, "the process is stopping");
-      if (const auto entry = group_indexes_.find(table.id); entry != group_indexes_.end()) {
-        visitor(entry->second, records);
-      }
+      if (const auto entry = group_indexes_.find(table.id); entry != group_indexes_.end()) visitor(entry->second, rows);
     };
   }
 
   void count_rows(size_t range_index) {
-    const auto count_records = [&](size_t group_index, std::span<const std::byte> records) {
-      row_indexes_[range_index][group_index] += records.size() / get_record_bytes(groups_[group_index].table->spec);
+    const auto add_count = [&](size_t group_index, uint64_t row_count) {
+      row_indexes_[range_index][group_index] += row_count;
     };
-    source_.scan_range(range_index, select_records(count_records), [this](const TableRecord& table, auto ids) {
+    source_.scan_range(range_index, select_tables(add_count), [this](const TableRecord& table, auto ids) {
       const std::scoped_lock lock(mutex_);
       std::ranges::copy(ids, std::back_inserter(deleted_ids_[group_indexes_.at(table.id)]));
     });
@@ -247,12 +250,11 @@ class Exporter {
         writer->write_row(row_index++, id, {reinterpret_cast<const float*>(record.data() + sizeof(id)), spec.dim});
       });
     };
-    source_.read_range(range_index, select_records(write_records));
+    source_.read_range(range_index, select_tables(write_records));
     if (writer) writer->flush_bytes();
   }
 
-  const CheckpointDirectory& checkpoint_;
-  const Manifest& manifest_;
+  const ExportPlan plan_;
   RowSource& source_;
   const ExportOptions& options_;
   ExportFiles files_;
@@ -267,15 +269,21 @@ class Exporter {
 
 }  // namespace
 
+ExportPlan ExportPlan::describe_checkpoint(const Manifest& manifest, CheckpointId parent) {
+  return {{manifest.id, parent, manifest.unix_time_s},
+          manifest.tables,
+          manifest.ranges.size(),
+          CheckpointDirectory::kMaxThreadCount};
+}
+
 ExportSummary export_checkpoint(const CheckpointDirectory& checkpoint, const std::string& output_location,
                                 const ExportOptions& options) {
   CheckpointRows rows(checkpoint);
-  return export_rows(checkpoint, rows, output_location, options);
+  return export_rows(rows, output_location, options);
 }
 
-ExportSummary export_rows(const CheckpointDirectory& checkpoint, RowSource& source, const std::string& output_location,
-                          const ExportOptions& options) {
-  return Exporter(checkpoint, source, output_location, options).run_export();
+ExportSummary export_rows(RowSource& source, const std::string& output_location, const ExportOptions& options) {
+  return Exporter(source, output_location, options).run_export();
 }
 
 }  // namespace chainps

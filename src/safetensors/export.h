@@ -3,6 +3,7 @@
 #include <stop_token>
 
 #include "checkpoint_tools/directory.h"
+#include "safetensors/header.h"
 #include "safetensors/row_encoding.h"
 #include "safetensors/table_selection.h"
 
@@ -16,16 +17,27 @@ struct ExportOptions {
   std::stop_token stop_token;
 };
 
-/// Yields the rows that an export writes. Calls for different ranges are concurrent.
+struct ExportPlan {
+  ExportOrigin origin;
+  std::vector<TableRecord> tables;  // The options select among them.
+  size_t range_count = 0;
+  size_t max_thread_count = 1;
+
+  /// `parent` is the checkpoint since which the rows have changed, or 0 if they are all rows.
+  static ExportPlan describe_checkpoint(const Manifest& manifest, CheckpointId parent);
+};
+
+/// Yields the rows that an export writes, in disjoint ranges. Calls for different ranges are concurrent.
 class RowSource {
  public:
+  using CountSink = std::function<void(const TableRecord& table, uint64_t row_count)>;
+
   virtual ~RowSource() = default;
 
-  /// The checkpoint since which the rows have changed, or 0 if they are all rows.
-  [[nodiscard]] virtual CheckpointId get_parent() const = 0;
+  [[nodiscard]] virtual ExportPlan get_plan() const = 0;
   /// Is called once per range, before read_range(). Only the selected tables of a delta have deletions.
-  virtual void scan_range(size_t range_index, const RecordSink& row_sink, const DeletionSink& deletion_sink) = 0;
-  /// Yields the same rows.
+  virtual void scan_range(size_t range_index, const CountSink& count_sink, const DeletionSink& deletion_sink) = 0;
+  /// Is called once per range, and yields the rows that were counted.
   virtual void read_range(size_t range_index, const RecordSink& sink) = 0;
 };
 
@@ -41,7 +53,6 @@ struct ExportSummary {
 ExportSummary export_checkpoint(const CheckpointDirectory& checkpoint, const std::string& output_location,
                                 const ExportOptions& options);
 /// Likewise with the rows of `source`. In a delta, a dense tensor is stored as a table of its changed blocks.
-ExportSummary export_rows(const CheckpointDirectory& checkpoint, RowSource& source, const std::string& output_location,
-                          const ExportOptions& options);
+ExportSummary export_rows(RowSource& source, const std::string& output_location, const ExportOptions& options);
 
 }  // namespace chainps

@@ -46,6 +46,7 @@ ExportFiles::~ExportFiles() {
 
 void ExportFiles::create_files(const ExportLayout& layout) {
   for (const ExportLayout::File& file : layout.get_files()) create_file(file.name, file.header);
+  write_mutexes_ = std::vector<std::mutex>(names_.size());
   if (!layout.get_index().empty()) create_file(kIndexFileName, layout.get_index());
 }
 
@@ -65,7 +66,11 @@ void ExportFiles::write_bytes(const std::vector<ExportLayout::Extent>& tensor, u
     const std::filesystem::path path = get_partial_path(names_[extent->file_index]);
     // There may be more shards than descriptors, so each write opens its file.
     const FileDescriptor file = open_file(path, O_WRONLY);
-    write_file_range(file, path, extent->file_offset + extent_offset, part);
+    {
+      // Linux serializes the buffered writes to a file too, but its waiting threads spin.
+      const std::scoped_lock lock(write_mutexes_[extent->file_index]);
+      write_file_range(file, path, extent->file_offset + extent_offset, part);
+    }
     // The disk then writes while the other rows are converted. The final sync reports any error.
     sync_file_range(file.get(), static_cast<off_t>(extent->file_offset + extent_offset), std::ssize(part),
                     SYNC_FILE_RANGE_WRITE);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "os/temporary_directory.h"
 #include "safetensors/export_layout.h"
 
@@ -33,6 +35,7 @@ class ExportFiles {
   FileDescriptor lock_;
   std::vector<std::string> names_;  // The index is last.
   size_t uploaded_count_ = 0;
+  mutable std::vector<std::mutex> write_mutexes_;  // By file.
 };
 
 }  // namespace chainps

@@ -1,10 +1,8 @@
 #include "serving/model_loader.h"
 
-#include <numeric>
-
 #include "checkpoint_tools/directory.h"
 #include "os/parallel.h"
-#include "safetensors/tensor_reader.h"
+#include "serving/exported_table.h"
 
 namespace chainps {
 namespace {
@@ -19,107 +17,28 @@ void insert_rows(RowMap& table, const RowMap::Batch& batch, std::string_view loc
   throw_error(StatusCode::kDataLoss, "{} has an id of table {:?} more than once", location, table.get_spec().name);
 }
 
-/// Loads one table of an export.
-class TableLoader {
- public:
-  TableLoader(const TensorReader& reader, const TableSpec& spec, const std::stop_token& stop_token)
-      : reader_(reader), spec_(spec), stop_token_(stop_token) {
-    if (const Status status = validate_table_spec(spec); !status.is_ok()) reject_table(status.message);
-  }
-
-  std::unique_ptr<RowMap> load_table(TableId id) {
-    if (reader_.get_header().origin.parent == CheckpointId{}) {
-      return spec_.tensor_shape.empty() ? load_rows(id) : load_tensor(id);
+std::unique_ptr<RowMap> load_table(const TensorReader& reader, TableId id, const TableSpec& spec,
+                                   const std::stop_token& stop_token) {
+  const ExportedTable rows(reader, spec);
+  auto table = std::make_unique<RowMap>(id, spec, rows.get_type());
+  const uint64_t row_count = rows.get_row_count();
+  const uint64_t batch_row_count = kLoadBatchBytes / sizeof(float) / spec.dim;
+  // Each thread takes a contiguous share of the rows, and so its own partitions.
+  const auto load_share = [&](size_t thread_index, size_t thread_count) {
+    const uint64_t end_index = row_count * (thread_index + 1) / thread_count;
+    std::vector<uint64_t> ids;
+    for (uint64_t index = row_count * thread_index / thread_count; index < end_index; index += ids.size()) {
+      ids.resize(std::min(batch_row_count, end_index - index));
+      rows.read_ids(index, ids);
+      const ExportedTable::Values values = rows.read_values(index, ids.size());
+      insert_rows(*table, {ids, values.elements.data(), rows.get_row_bytes(), values.scales}, reader.get_location(),
+                  stop_token);
     }
-    std::unique_ptr<RowMap> table = load_rows(id);
-    std::vector<uint64_t> deleted_ids(count_ids(spec_.name + kDeletedIdsSuffix));
-    reader_.read_ids(spec_.name + kDeletedIdsSuffix, 0, deleted_ids);
-    table->add_deleted_ids(deleted_ids);
-    return table;
-  }
-
- private:
-  std::unique_ptr<RowMap> load_rows(TableId id) {
-    const std::string ids_key = spec_.name + kIdsSuffix;
-    const std::string values_key = spec_.name + kValuesSuffix;
-    const uint64_t row_count = count_ids(ids_key);
-    const std::optional<ValueType> type = find_value_type(get_tensor(values_key).dtype);
-    if (!type || reader_.get_value_bytes(values_key) == 0) reject_table("the dtype of its values is unsupported");
-    check_shape(values_key, {row_count, spec_.dim}, get_element_bytes(*type));
-    auto table = std::make_unique<RowMap>(id, spec_, *type);
-    const size_t row_bytes = spec_.dim * get_element_bytes(*type);
-    for_each_batch(row_count, [&](uint64_t first_index, std::span<uint64_t> ids) {
-      reader_.read_ids(ids_key, first_index, ids);
-      const Buffer elements = reader_.read_bytes(values_key, first_index * row_bytes, ids.size() * row_bytes);
-      std::vector<float> scales(type == ValueType::kInt8 ? ids.size() : 0);
-      if (!scales.empty()) reader_.read_scales(values_key, first_index, scales);
-      insert_rows(*table, {ids, elements.data(), row_bytes, scales}, reader_.get_location(), stop_token_);
-    });
-    return table;
-  }
-
-  std::unique_ptr<RowMap> load_tensor(TableId id) {
-    const std::string& dtype = get_tensor(spec_.name).dtype;
-    std::vector<uint64_t> shape = spec_.tensor_shape;
-    const bool is_integer = dtype == "I64" && is_integer_tensor(spec_);
-    if (is_integer) shape.pop_back();
-    if (!is_integer && dtype != "F32") reject_table("the dtype of its values is unsupported");
-    check_shape(spec_.name, shape, is_integer ? sizeof(int64_t) : sizeof(float));
-    auto table = std::make_unique<RowMap>(id, spec_, ValueType::kFloat32);
-    const uint64_t element_count = count_tensor_bytes(spec_.tensor_shape, 1);
-    for_each_batch((element_count + spec_.dim - 1) / spec_.dim, [&](uint64_t first_id, std::span<uint64_t> ids) {
-      std::iota(ids.begin(), ids.end(), first_id);
-      std::vector<float> values(ids.size() * spec_.dim);
-      const uint64_t first_index = first_id * spec_.dim;
-      reader_.read_values(spec_.name, first_index,
-                          std::span(values).first(std::min(values.size(), element_count - first_index)));
-      insert_rows(*table, {ids, reinterpret_cast<const std::byte*>(values.data()), spec_.dim * sizeof(float)},
-                  reader_.get_location(), stop_token_);
-    });
-    return table;
-  }
-
-  /// Each thread takes a contiguous share of the rows, and so its own partitions.
-  void for_each_batch(uint64_t row_count, const std::function<void(uint64_t, std::span<uint64_t>)>& load_batch) const {
-    const uint64_t batch_row_count = kLoadBatchBytes / sizeof(float) / spec_.dim;
-    const auto load_share = [&](size_t thread_index, size_t thread_count) {
-      const uint64_t end_index = row_count * (thread_index + 1) / thread_count;
-      std::vector<uint64_t> ids;
-      for (uint64_t index = row_count * thread_index / thread_count; index < end_index; index += ids.size()) {
-        ids.resize(std::min(batch_row_count, end_index - index));
-        load_batch(index, ids);
-      }
-    };
-    row_count <= batch_row_count ? load_share(0, 1) : run_in_parallel(kMaxLoadThreadCount, load_share);
-  }
-
-  [[nodiscard]] uint64_t count_ids(const std::string& key) const {
-    const TensorEntry& tensor = get_tensor(key);
-    if (tensor.dtype != "I64" || tensor.shape.size() != 1) reject_table(fmt::format("{:?} is no vector of int64", key));
-    check_shape(key, tensor.shape, sizeof(int64_t));
-    return tensor.shape[0];
-  }
-
-  [[nodiscard]] const TensorEntry& get_tensor(const std::string& key) const {
-    const auto entry = reader_.get_header().tensors.find(key);
-    if (entry == reader_.get_header().tensors.end()) reject_table(fmt::format("the tensor {:?} is missing", key));
-    return entry->second;
-  }
-
-  void check_shape(const std::string& key, const std::vector<uint64_t>& shape, size_t element_bytes) const {
-    if (get_tensor(key).shape == shape && has_element_size(get_tensor(key), element_bytes)) return;
-    reject_table(fmt::format("the tensor {:?} has another shape or size", key));
-  }
-
-  [[noreturn]] void reject_table(std::string_view reason) const {
-    throw_error(StatusCode::kInvalidArgument, "{}: table {:?} is invalid: {}", reader_.get_location(), spec_.name,
-                reason);
-  }
-
-  const TensorReader& reader_;
-  const TableSpec& spec_;
-  const std::stop_token& stop_token_;
-};
+  };
+  row_count <= batch_row_count ? load_share(0, 1) : run_in_parallel(kMaxLoadThreadCount, load_share);
+  table->add_deleted_ids(rows.read_deleted_ids());
+  return table;
+}
 
 }  // namespace
 
@@ -161,7 +80,7 @@ Model load_export(const std::string& location, const TableSelection& selection, 
     const auto id = header.table_ids.find(spec.name);
     // The exports of 0.3.0 and earlier have no ids, and the PyTorch modules tell tables apart by them.
     const TableId table_id = id != header.table_ids.end() ? id->second : static_cast<TableId>(model.tables.size() + 1);
-    model.tables[spec.name] = TableLoader(reader, spec, stop_token).load_table(table_id);
+    model.tables[spec.name] = load_table(reader, table_id, spec, stop_token);
   }
   return model;
 }

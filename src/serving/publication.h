@@ -1,6 +1,6 @@
 #pragma once
 
-#include "safetensors/header.h"
+#include "safetensors/export.h"
 
 namespace chainps {
 
@@ -8,8 +8,16 @@ namespace chainps {
 struct VersionManifest {
   uint64_t version = 0;
   ExportOrigin origin;  // A delta's parent is the checkpoint of the previous version.
+  /// Then the file is version-NUMBER-full.json, and describes all rows of a version that was first added as a delta.
+  bool is_compacted = false;
 
   [[nodiscard]] bool is_full() const { return origin.parent == CheckpointId{}; }
+};
+
+/// In ascending order.
+struct VersionList {
+  std::vector<uint64_t> versions;
+  std::vector<uint64_t> compacted_versions;
 };
 
 /// The output directory of a publisher: for each version a manifest, and a directory with its export. Methods throw
@@ -21,23 +29,24 @@ class Publication {
   /// Whether a publisher may have created an entry of its output with this name.
   static bool is_entry_name(const std::string& name);
 
-  /// In ascending order.
-  [[nodiscard]] std::vector<uint64_t> list_versions() const;
-  [[nodiscard]] VersionManifest read_manifest(uint64_t version) const;
-  /// Returns those of `versions` to load in order, so as to advance from `checkpoint` to the last. The first is either
-  /// full or a child of `checkpoint`.
-  [[nodiscard]] std::vector<VersionManifest> find_path(const std::vector<uint64_t>& versions,
-                                                       CheckpointId checkpoint) const;
+  [[nodiscard]] VersionList list_versions() const;
+  [[nodiscard]] VersionManifest read_manifest(uint64_t version, bool is_compacted = false) const;
+  /// Returns those of `list` to load in order, so as to advance from `checkpoint` to the last. The first is a child of
+  /// `checkpoint` if all deltas since then are listed, and otherwise the newest full one.
+  [[nodiscard]] std::vector<VersionManifest> find_path(const VersionList& list, CheckpointId checkpoint) const;
   /// Of the version's export.
   [[nodiscard]] std::string get_location(const VersionManifest& manifest) const;
 
+  /// Calls `export_version` with that location, and removes the directory if it fails.
+  ExportSummary write_export(const VersionManifest& manifest,
+                             const std::function<ExportSummary(const std::string&)>& export_version) const;
   /// Throws kConflict if another publisher has added that version.
   void add_version(const VersionManifest& manifest) const;
   /// Includes the files of versions that were never added.
   void remove_versions_before(uint64_t version) const;
 
  private:
-  [[nodiscard]] std::string get_manifest_location(uint64_t version) const;
+  [[nodiscard]] std::string get_manifest_location(uint64_t version, bool is_compacted) const;
 
   std::string location_;
 };

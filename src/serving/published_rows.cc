@@ -14,9 +14,9 @@ void PublishedRows::begin_version(const CheckpointDirectory& checkpoint) {
   assign_ranges(manifest);
 }
 
-CheckpointId PublishedRows::get_parent() const {
-  const std::optional<CheckpointParent>& parent = checkpoint_->get_manifest().parent;
-  return parent ? parent->id : CheckpointId{};
+ExportPlan PublishedRows::get_plan() const {
+  const Manifest& manifest = checkpoint_->get_manifest();
+  return ExportPlan::describe_checkpoint(manifest, manifest.parent ? manifest.parent->id : CheckpointId{});
 }
 
 void PublishedRows::assign_ranges(const Manifest& manifest) {
@@ -45,8 +45,9 @@ void PublishedRows::assign_ranges(const Manifest& manifest) {
   }
 }
 
-void PublishedRows::scan_range(size_t range_index, const RecordSink& row_sink, const DeletionSink& deletion_sink) {
-  const RangeReader reader = checkpoint_->open_own_file(range_index);
+void PublishedRows::scan_range(size_t range_index, const CountSink& count_sink, const DeletionSink& deletion_sink) {
+  ranges_[range_index].reader = std::make_unique<RangeReader>(checkpoint_->open_own_file(range_index));
+  const RangeReader& reader = *ranges_[range_index].reader;
   std::map<TableId, TableRows>& tables = ranges_[range_index].tables;
   std::map<TableId, TableRows> replaced_tables;
   if (!reader.is_increment()) {
@@ -59,7 +60,7 @@ void PublishedRows::scan_range(size_t range_index, const RecordSink& row_sink, c
     const RowTime* write_time = write_times.data();
     for_each_record(get_record_bytes(table.spec), records,
                     [&](uint64_t id, auto /*record*/) { entry->second.write_times[id] = *write_time++; });
-    row_sink(table, records);
+    count_sink(table, write_time - write_times.data());
   };
   reader.read_changes(add_rows, [&](const TableRecord& table, std::span<const uint64_t> ids) {
     if (const auto entry = tables.find(table.id); entry != tables.end()) {
@@ -84,9 +85,9 @@ void PublishedRows::scan_range(size_t range_index, const RecordSink& row_sink, c
 }
 
 void PublishedRows::read_range(size_t range_index, const RecordSink& sink) {
-  checkpoint_->open_own_file(range_index)
-      .read_changes([&](const TableRecord& table, auto records, auto /*write_times*/) { sink(table, records); },
-                    [](const TableRecord& /*table*/, auto /*ids*/) {});
+  std::exchange(ranges_[range_index].reader, nullptr)
+      ->read_changes([&](const TableRecord& table, auto records, auto /*write_times*/) { sink(table, records); },
+                     [](const TableRecord& /*table*/, auto /*ids*/) {});
 }
 
 }  // namespace chainps

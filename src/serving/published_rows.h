@@ -20,8 +20,8 @@ class PublishedRows final : public RowSource {
   /// `checkpoint` is full, or builds on the last one, all of whose ranges were scanned. It outlives its export.
   void begin_version(const CheckpointDirectory& checkpoint);
 
-  [[nodiscard]] CheckpointId get_parent() const override;
-  void scan_range(size_t range_index, const RecordSink& row_sink, const DeletionSink& deletion_sink) override;
+  [[nodiscard]] ExportPlan get_plan() const override;
+  void scan_range(size_t range_index, const CountSink& count_sink, const DeletionSink& deletion_sink) override;
   void read_range(size_t range_index, const RecordSink& sink) override;
 
  private:
@@ -33,6 +33,7 @@ class PublishedRows final : public RowSource {
   struct RangeRows {
     Arc arc;
     std::map<TableId, TableRows> tables;
+    std::unique_ptr<RangeReader> reader;  // Between the two passes of an export.
   };
 
   /// Divides the rows among the arcs of `manifest`, and forgets the tables that it lacks.

@@ -2,13 +2,14 @@
 
 #include <condition_variable>
 
+#include "base/containers.h"
 #include "base/hash.h"
 #include "base/log.h"
 #include "checkpoint_tools/remote_files.h"
 #include "client/blocking_calls.h"
 #include "os/temporary_directory.h"
 #include "os/unix_time.h"
-#include "serving/publication.h"
+#include "serving/compactor.h"
 #include "serving/published_rows.h"
 
 namespace chainps {
@@ -18,6 +19,9 @@ using PublishClock = std::chrono::steady_clock;
 
 constexpr Duration kPublishRetryDelay = 1s;
 constexpr Duration kMaxPublishRetryDelay = 60s;
+/// Larger deltas are compacted early, which bounds the output's size and the time that a new follower needs.
+constexpr uint64_t kMaxDeltaBytesPerFullByte = 4;
+constexpr uint64_t kMinCompactedDeltaBytes = 1024 * kMiB;
 
 /// An object store has no lock. There, Publication::add_version() refuses the second publisher.
 FileDescriptor lock_publication(const std::string& location) {
@@ -38,11 +42,13 @@ class Publisher {
         lock_(lock_publication(location_)),
         publication_(location_),
         rows_(options.export_options.selection) {
-    const std::vector<uint64_t> versions = publication_.list_versions();
+    const auto [versions, compacted_versions] = publication_.list_versions();
     if (versions.empty()) return;
     last_version_ = versions.back();
-    for (auto version = versions.rbegin(); version != versions.rend() && last_full_version_ == 0; ++version) {
-      if (publication_.read_manifest(*version).is_full()) last_full_version_ = *version;
+    for (auto version = versions.rbegin(); version != versions.rend() && last_full_.version == 0; ++version) {
+      const VersionManifest manifest =
+          publication_.read_manifest(*version, contains_value(compacted_versions, *version));
+      if (manifest.is_full()) last_full_ = manifest;
     }
   }
 
@@ -80,15 +86,45 @@ class Publisher {
 
   /// A user or the lifecycle rule of a bucket may remove versions, and a new follower needs all since the full one.
   [[nodiscard]] bool has_all_needed_versions() const {
-    const auto is_needed = [this](uint64_t version) { return version >= last_full_version_; };
-    return std::cmp_greater(std::ranges::count_if(publication_.list_versions(), is_needed),
-                            last_version_ - last_full_version_);
+    const auto [versions, compacted_versions] = publication_.list_versions();
+    const auto is_later = [this](uint64_t version) { return version > last_full_.version; };
+    return contains_value(last_full_.is_compacted ? compacted_versions : versions, last_full_.version) &&
+           std::cmp_greater_equal(std::ranges::count_if(versions, is_later), last_version_ - last_full_.version);
+  }
+
+  /// Invariant: while the chain of deltas is intact, full versions come from it and not from the cluster. They then
+  /// delay no delta, and a follower that keeps up never loads one.
+  void start_compaction_if_due() {
+    const auto now = PublishClock::now();
+    const bool is_due = now >= full_time_ + options_.full_interval ||
+                        delta_bytes_ > std::max(kMaxDeltaBytesPerFullByte * full_bytes_, kMinCompactedDeltaBytes);
+    if (compactor_ || !is_due || deltas_.empty() || published_count_ == options_.version_count) return;
+    deltas_.insert(deltas_.begin(), last_full_);
+    compactor_.emplace(publication_, std::exchange(deltas_, {}), options_.export_options);
+    full_time_ = now;
+    delta_bytes_ = 0;
+  }
+
+  /// After a failure, the next version is a full one from the cluster.
+  void finish_compaction() try {
+    const std::optional<ExportSummary> summary = compactor_ ? compactor_->take_result() : std::nullopt;
+    if (!summary) return;
+    last_full_ = compactor_->get_manifest();
+    full_bytes_ = summary->byte_count;
+    compactor_.reset();
+  } catch (const Error& error) {
+    write_warning("cannot compact version {}: {}", compactor_->get_manifest().version, error.what());
+    compactor_.reset();
+    parent_.reset();
   }
 
   void publish_version() {
     const auto start_time = PublishClock::now();
     add_written_version();
-    if (start_time >= full_time_ + options_.full_interval || !has_all_needed_versions()) parent_.reset();
+    finish_compaction();
+    // It gets at least half of the time, so that it ends even if the deltas leave none.
+    if (compactor_) compactor_->pause_until(start_time + options_.interval / 2);
+    if (!has_all_needed_versions()) parent_.reset();
     const Manifest manifest =
         write_checkpoint(cluster_, get_checkpoint_location(), options_.timeout, stop_token_, {}, parent_);
     const auto save_time = PublishClock::now();
@@ -103,12 +139,20 @@ class Publisher {
     // Invariant: `rows_` describes `parent_`. An export that fails has changed a part of them, so the next is full.
     parent_.reset();
     rows_.begin_version(checkpoint);
-    const VersionManifest version{last_version_ + 1, {manifest.id, rows_.get_parent(), manifest.unix_time_s}};
-    const ExportSummary summary = export_version(checkpoint, version);
+    const VersionManifest version{last_version_ + 1, rows_.get_plan().origin};
+    if (version.is_full()) compactor_.reset();
+    const ExportSummary summary = publication_.write_export(
+        version, [this](const std::string& location) { return export_rows(rows_, location, options_.export_options); });
     parent_ = CheckpointParent{manifest.id};
-    if (version.is_full()) full_time_ = start_time;
+    if (version.is_full()) {
+      full_time_ = start_time;
+      full_bytes_ = summary.byte_count;
+    }
+    delta_bytes_ = version.is_full() ? 0 : delta_bytes_ + summary.byte_count;
     written_version_ = version;
     add_written_version();
+    if (compactor_) compactor_->pause_until({});
+    start_compaction_if_due();
     if (!options_.export_options.report_progress) return;
     options_.export_options.report_progress(fmt::format(
         "Published version {} ({}) as of {}: {} rows, {} deleted ids and {} bytes. Saved in {:.1f} s, exported in "
@@ -127,16 +171,6 @@ class Publisher {
     return path;
   }
 
-  ExportSummary export_version(const CheckpointDirectory& checkpoint, const VersionManifest& version) {
-    try {
-      return export_rows(checkpoint, rows_, publication_.get_location(version), options_.export_options);
-    } catch (const Error&) {
-      std::error_code ignored_error;
-      std::filesystem::remove(publication_.get_location(version), ignored_error);
-      throw;
-    }
-  }
-
   /// A failed write of a manifest may have taken effect, so the next attempt repeats it with the same content.
   void add_written_version() {
     if (!written_version_) return;
@@ -149,8 +183,10 @@ class Publisher {
     const VersionManifest version = *std::exchange(written_version_, std::nullopt);
     last_version_ = version.version;
     ++published_count_;
+    if (!version.is_full()) return deltas_.push_back(version);
+    deltas_.clear();
     // The previous full version and its deltas remain for the followers that are reading them.
-    if (version.is_full()) publication_.remove_versions_before(std::exchange(last_full_version_, version.version));
+    publication_.remove_versions_before(std::exchange(last_full_, version).version);
   }
 
   /// It depends only on the output, so that the next publisher finds the files of one that was killed.
@@ -178,7 +214,11 @@ class Publisher {
   std::optional<VersionManifest> written_version_;  // Only its manifest remains to be written.
   PublishClock::time_point full_time_;
   uint64_t last_version_ = 0;
-  uint64_t last_full_version_ = 0;
+  VersionManifest last_full_;
+  uint64_t full_bytes_ = 0;
+  std::vector<VersionManifest> deltas_;  // Since the version of `compactor_`, or else since `last_full_`.
+  uint64_t delta_bytes_ = 0;
+  std::optional<Compactor> compactor_;
   uint64_t published_count_ = 0;
   bool is_superseded_ = false;
 };

@@ -8,7 +8,7 @@ namespace chainps {
 struct PublishOptions {
   std::string location;
   Duration interval{};       // From the start of one version to that of the next.
-  Duration full_interval{};  // Likewise for the full versions.
+  Duration full_interval{};  // The longest between compactions, unless one takes longer.
   uint64_t version_count = UINT64_MAX;
   Duration timeout = kCheckpointTimeout;
   ExportOptions export_options;  // Its `report_progress` also receives a line per version.

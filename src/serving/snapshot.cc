@@ -48,7 +48,7 @@ std::unique_ptr<Snapshot> Snapshot::open_checkpoint(const std::string& location,
 std::unique_ptr<Snapshot> Snapshot::open_export(const std::string& location, TableSelection selection,
                                                 const std::stop_token& stop_token) {
   std::unique_ptr<Snapshot> snapshot(new Snapshot(location, std::move(selection)));
-  if (!Publication(snapshot->location_).list_versions().empty()) {
+  if (!Publication(snapshot->location_).list_versions().versions.empty()) {
     if (const auto update = snapshot->load_versions({}, stop_token)) snapshot->apply_update(*update);
   } else {
     snapshot->model_ = load_export(snapshot->location_, snapshot->selection_, stop_token);
@@ -71,10 +71,10 @@ std::unique_ptr<Snapshot::Update> Snapshot::load_update(const std::stop_token& s
 std::unique_ptr<Snapshot::Update> Snapshot::load_versions(CheckpointId checkpoint,
                                                           const std::stop_token& stop_token) const {
   const Publication publication(location_);
-  for (std::vector<uint64_t> versions = publication.list_versions();;) {
+  for (VersionList list = publication.list_versions();;) {
     try {
       std::unique_ptr<Update> update;
-      for (const VersionManifest& manifest : publication.find_path(versions, checkpoint)) {
+      for (const VersionManifest& manifest : publication.find_path(list, checkpoint)) {
         Model model = load_export(publication.get_location(manifest), selection_, stop_token);
         if (model.origin != manifest.origin) {
           throw_error(StatusCode::kDataLoss, "{} has the files of another version", publication.get_location(manifest));
@@ -90,8 +90,8 @@ std::unique_ptr<Snapshot::Update> Snapshot::load_versions(CheckpointId checkpoin
     } catch (const Error& error) {
       // The publisher removes old versions only after it has added a full one.
       if (error.get_code() != StatusCode::kNotFound) throw;
-      const std::vector<uint64_t> old_versions = std::exchange(versions, publication.list_versions());
-      if (versions.empty() || old_versions.empty() || versions.front() == old_versions.front()) throw;
+      const std::vector<uint64_t> old_versions = std::exchange(list, publication.list_versions()).versions;
+      if (list.versions.empty() || old_versions.empty() || list.versions.front() == old_versions.front()) throw;
     }
   }
 }

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <atomic>
 
 #include "os/parallel.h"
 #include "os/path_checks.h"
@@ -25,17 +24,11 @@ void upload_object(const std::filesystem::path& path, const std::string& url) {
   if (offsets.size() <= 2) return client.put_object(url, std::array{file.read_range(0, file.get_size())});
   const std::string upload_id = client.start_upload(url);
   std::vector<std::string> etags(offsets.size() - 1);
-  std::atomic<size_t> next_index = 0;
   try {
-    run_in_parallel(kMaxThreadCount, [&](size_t /*thread_index*/, size_t /*thread_count*/) {
-      try {
-        for (size_t index = next_index++; index < etags.size(); index = next_index++) {
-          const Buffer part = file.read_range(offsets[index], offsets[index + 1] - offsets[index]);
-          etags[index] = client.upload_part(url, upload_id, index, {&part, 1});
-        }
-      } catch (...) {
-        next_index = etags.size();
-        throw;
+    distribute_indexes(etags.size(), kMaxThreadCount, [&](const IndexSource& take_index) {
+      while (const std::optional<size_t> index = take_index()) {
+        const Buffer part = file.read_range(offsets[*index], offsets[*index + 1] - offsets[*index]);
+        etags[*index] = client.upload_part(url, upload_id, *index, {&part, 1});
       }
     });
     client.complete_upload(url, upload_id, etags, file.get_size());

@@ -113,7 +113,9 @@ def test_follower_equals_the_live_model_across_a_crash_a_resize_and_a_rollback(c
         assert read_model(follower) == read_model(client)
     publisher.terminate()
     assert publisher.wait(TIMEOUT_S) == 0
-    assert not list(cluster.data_directory.glob("checkpoints/publish-*"))
+    # Servers remove files in the background, and may write one of an interrupted checkpoint after its removal.
+    cluster.run_command("publish", "--output", output, "--count=1")
+    wait_until(lambda: not list(cluster.data_directory.glob("checkpoints/publish-*")))
 
 
 def test_each_version_has_whole_pushes_while_workers_push_and_a_server_fails(cluster, start_process, tmp_path):
@@ -160,6 +162,29 @@ def test_each_version_has_whole_pushes_while_workers_push_and_a_server_fails(clu
         assert read_count() == sum(push_counts) > 0
         with follower.hold_version(), pytest.raises(chainps.ConflictError, match="inside hold_version"):
             follower.apply_deltas()
+
+
+def test_compacted_versions_leave_the_deltas_unbroken_and_serve_new_followers(cluster, start_process, tmp_path):
+    cluster.start("--replicas", 1, servers=1, ranges=3)  # After an eviction, a version could be full.
+    output, random = tmp_path / "published", np.random.default_rng(1)
+    with chainps.connect(cluster.file) as client:
+        model = build_model(client)
+        optimizer = chainps.torch.Optimizer(model.parameters())
+        publisher = start_publisher(cluster, start_process, output, "--full-interval=1")
+        follower, late_follower = chainps.open_export(output), chainps.open_export(output)
+        for _ in range(2):
+            model(random.choice(IDS, 200)).square().mean().backward()
+            optimizer.step()
+            model[0].table.delete_rows(random.choice(IDS, 500))
+            catch_up(follower)
+        wait_until(lambda: int(min(output.glob("*.json")).name[8:18]) >= follower.version)
+        publisher.terminate()
+        assert publisher.wait(TIMEOUT_S) == 0
+        names = {path.name: json.loads(path.read_text())["is_full"] for path in output.glob("*.json")}
+        assert all(is_full == name.endswith("-full.json") for name, is_full in names.items())
+        for snapshot in (follower, late_follower, chainps.open_export(output)):
+            snapshot.apply_deltas()
+            assert read_model(snapshot) == read_model(client)
 
 
 def test_deltas_name_deleted_and_expired_ids_and_a_publisher_restarts(cluster, start_process, tmp_path):
