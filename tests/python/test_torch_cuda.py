@@ -24,7 +24,7 @@ ROW_COUNT, BATCH_SIZE, LR = 50, 32, 0.1
 @pytest.fixture(params=["cpu", pytest.param("cuda", marks=requires_gpu)])
 def device(request, monkeypatch):
     if request.param == "cpu":
-        for module in (server.device, server.embedding):
+        for module in (server.tensors.device, server.embedding):
             monkeypatch.setattr(module, "is_accelerator", lambda device: True)
     return request.param
 

@@ -16,7 +16,8 @@ from torch.nn.parallel import DistributedDataParallel
 pytest.importorskip("torch", minversion="2.3")
 
 import chainps
-from chainps.torch import Dense, Embedding, Optimizer, keep_server_rows, overwrite_server_rows, proposals, resume
+from chainps.torch import Dense, Embedding, Optimizer, keep_server_rows, overwrite_server_rows, resume
+from chainps.torch.server_tables import proposals
 
 IDS = torch.arange(2)
 
