@@ -95,7 +95,7 @@ def run_variant(binary: str, keys: dict[str, object]) -> str:
         report = json.loads(report_file.read_text())
     pull_ms = report.get("pull_call_ms", report["pull_ms"])  # Version 0.1.0 lacks the former.
     return (
-        f"{report['pairs_per_server_s']:7.0f} {report['server_cpu_us_per_pair']:7.1f} "
+        f"{report['steps_completed']:6} {report['pairs_per_server_s']:7.0f} {report['server_cpu_us_per_pair']:7.1f} "
         f"{report['worker_cpu_us_per_pair']:7.1f} {pull_ms['p50']:6.2f} {pull_ms['p99']:6.1f} "
         f"{report['push_ms']['p99']:6.1f} {report['server_rss_bytes'] >> 20:5} {report['state_bytes'] >> 20:5}"
     )
@@ -107,7 +107,7 @@ def main() -> None:
     parser.add_argument("--binaries", nargs="+", default=["chainps"], help="builds to run alternately")
     parser.add_argument("--repeats", type=int, default=1, help="runs of each variant with each binary")
     arguments = parser.parse_args()
-    print("pairs/server/s; CPU us/pair: servers, workers; ms: pull p50, pull p99, push p99; MiB: RSS, state")
+    print("steps; pairs/server/s; CPU us/pair: servers, workers; ms: pull p50, pull p99, push p99; MiB: RSS, state")
     for name, keys in VARIANTS.items():
         if re.fullmatch(arguments.pattern, name):
             for binary in arguments.binaries * arguments.repeats:
