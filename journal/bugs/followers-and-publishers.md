@@ -10,6 +10,9 @@
 | After the output was emptied, no follower could open it for up to `--full-interval`, and `publish` could not start on it | Deltas continued without their full version | A missing manifest gives a full version | `test_publisher_adds_a_full_version_after_the_last_is_deleted` |
 | With 8 threads on one snapshot's `Dense` with batch normalization, 7 of 9,714 predictions were wrong | Each pass in evaluation mode replaced the buffers' storage, and so freed what another thread was reading | Equal values keep their storage | `test_forward_pass_keeps_the_storages_that_another_thread_may_read` |
 
-Values that do change still replace their storage, so each forward pass now keeps what other threads replace during it.
+Values that do change still replace their storage. The first remedy let each forward pass keep what other threads replaced during it. That missed the
+backward pass: beside an evaluating thread and another worker, 27 of 39 gradients of `x * weight` came from freed memory. A failed pass whose exception was
+kept also retained every later storage. Hooks on the outputs would miss penalties and unknown output types, and `saved_tensors_hooks` would disable
+activation checkpointing. So a module that threads share now reuses its storages, and frees none (`StoragePool`).
 
 **Remaining limit.** If a version has the job, but its state does not fit the objects, `apply_deltas` raises after the rows have advanced.

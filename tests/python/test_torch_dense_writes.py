@@ -5,6 +5,7 @@ import os
 import pickle
 import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
@@ -232,20 +233,21 @@ def test_sync_updates_the_buffers_of_the_inner_module(cluster, client, name):
         assert evaluator.module.running_mean.item() == 2
 
 
-def test_pull_frees_no_storage_during_the_forward_pass_of_another_thread(client, name):
+def test_pulls_of_another_thread_reuse_storages_instead_of_freeing_them(client, name):
+    """This thread may be inside an operator of its forward or backward pass, which holds no reference to them."""
     model = build_trained_model(client, name)
-    storages = []
-
-    def pull_on_another_thread(weight):
-        with torch._C.DisableTorchFunctionSubclass():
-            storages.append(StorageWeakRef(weight.untyped_storage()))
-        model._store.tables["weight"].assign(None, [7])
-        thread = threading.Thread(target=model.pull_parameters)
-        thread.start()
-        thread.join()
-        assert not storages[0].expired()
-
-    model.module.edit = pull_on_another_thread
+    table, storages = model.tables["weight"], []
     with torch.no_grad():
-        assert model() == 7
-    assert storages[0].expired()
+        model()
+    with ThreadPoolExecutor(1) as executor:
+        for value in range(2, 12):
+            with torch._C.DisableTorchFunctionSubclass():
+                storages.append(StorageWeakRef(model.module.weight.untyped_storage()))
+                if value == 5:
+                    view = model.module.weight.detach()  # As autograd saves a transposed weight.
+            table.assign(None, [value])
+            executor.submit(model.pull_parameters).result()
+            assert model.module.weight.item() == value
+    assert view.item() == 4
+    assert not any(storage.expired() for storage in storages)
+    assert len(set(storages)) == 3

@@ -13,7 +13,7 @@ from chainps.initializers import Zeros
 from chainps.optimizers import Optimizer
 from chainps.table import Table
 from chainps.torch.dense_layers.state import register_load_hooks
-from chainps.torch.dense_layers.store import DenseStore, ForwardPass
+from chainps.torch.dense_layers.store import DenseStore
 from chainps.torch.load_policy import is_keeping_rows, is_omitting_values
 from chainps.torch.module import InputIds, Selection, ServerModule, refuse_tracing, run_eagerly
 from chainps.torch.parameter import select_server_parameters
@@ -68,9 +68,9 @@ class Dense(ServerModule):
         return self._store.tables
 
     def forward(self, *args: Any, **kwargs: Any) -> Any:
-        forward_pass = self._prepare_forward()
+        self._prepare_forward()
         output = self.module(*args, **kwargs)
-        self._finish_forward(forward_pass)
+        self._finish_forward()
         return output
 
     def pull_parameters(self) -> None:
@@ -91,8 +91,8 @@ class Dense(ServerModule):
             return super()._apply(fn, recurse)  # type: ignore[no-any-return, no-untyped-call]
 
     @run_eagerly
-    def _prepare_forward(self) -> ForwardPass:
-        forward_pass = self._store.begin_forward_pass()
+    def _prepare_forward(self) -> None:
+        self._store.storage_pool.add_reading_thread()
         refuse_tracing(None)
         self._store.check_parameters()
         self._store.setup.admit_read()
@@ -109,11 +109,9 @@ class Dense(ServerModule):
             self._store.pull_buffers()
         self._store.watch_parameters(is_in_forward_pass=True)
         self._write_count_before_forward = self._store.write_count
-        return forward_pass
 
     @run_eagerly
-    def _finish_forward(self, forward_pass: ForwardPass) -> None:
-        forward_pass.replaced_data.clear()
+    def _finish_forward(self) -> None:
         self._has_forward_writes |= self._store.write_count != self._write_count_before_forward
         if self._is_comparison_due and not self._has_forward_writes:
             self._has_forward_writes = self._store.has_unpublished_writes()

@@ -3,7 +3,6 @@
 import contextlib
 import dataclasses
 import functools
-import threading
 import weakref
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, cast
@@ -20,6 +19,7 @@ from chainps.errors import Error, InvalidArgumentError, NotFoundError, Unsupport
 from chainps.table import Rows, Table
 from chainps.torch.dense_layers.buffers import INTEGER_INITIALIZER, decode_buffer, encode_buffer
 from chainps.torch.dense_layers.parameter import DenseParameter, ForwardParameter, StaleParameter, WatchedParameter
+from chainps.torch.dense_layers.storage_pool import StoragePool
 from chainps.torch.dense_layers.write_flags import WriteFlags
 from chainps.torch.jobs import gate as job_gate
 from chainps.torch.load_policy import is_keeping_rows, is_loading, is_overwriting_rows, write_detectors
@@ -43,14 +43,6 @@ from chainps.torch.state_dicts.loads import Load, apply_loads
 _stepping_stores: "weakref.WeakValueDictionary[tuple[int, str], DenseStore]" = weakref.WeakValueDictionary()
 
 
-@dataclasses.dataclass(eq=False)
-class ForwardPass:
-    """Lives as long as the call of `Dense.forward`."""
-
-    thread_id: int = dataclasses.field(default_factory=threading.get_ident)
-    replaced_data: list[torch.Tensor] = dataclasses.field(default_factory=list)
-
-
 class DenseStore:
     """Its parameters report their writes. It finds the others by comparing the tensors with their last known values."""
 
@@ -59,12 +51,12 @@ class DenseStore:
         self.tables: dict[str, Table] = {}
         self.ids: dict[Table, NDArray[np.int64] | None] = {}  # None, except for a matrix in a sparse table.
         self.parameters: dict[str, DenseParameter] = {}
+        self.storage_pool = StoragePool()
         self._stepped_keys: set[str] = set()  # Of the parameters that were pushed since their last pull.
         self._updating_keys: set[str] = set()  # Of the tensors whose update by a pull has begun, but not ended.
         self._abandoned_windows: dict[str, PushWindow] = {}  # For each parameter, the last whose writes are published.
         self._shared_write_keys: set[str] = set()  # Of those that this rank has written, and the first rank sends.
         self._step_sync_count: int | None = None  # The client's, at the last step.
-        self._forward_passes: weakref.WeakSet[ForwardPass] = weakref.WeakSet()
         self._module = module
         self._name = name
         self._client = settings.client
@@ -252,23 +244,10 @@ class DenseStore:
                 parameter.detach().copy_(torch.from_numpy(values))  # Advances the version, as a local step does.
             elif key in self._stepped_keys or not self._has_known_values(key):
                 # Copying in place would change the graph of an earlier forward pass.
-                self._replace_data(parameter, torch.from_numpy(values).to(parameter, copy=True))
+                self.storage_pool.replace_data(key, parameter, torch.from_numpy(values).to(parameter, copy=True))
         self._known_values[key] = values  # A signal handler may have pulled meanwhile.
         self._stepped_keys.discard(key)
         self._updating_keys.discard(key)
-
-    def begin_forward_pass(self) -> ForwardPass:
-        with self._lock:
-            self._forward_passes.add(forward_pass := ForwardPass())
-        return forward_pass
-
-    def _replace_data(self, tensor: torch.Tensor, data: torch.Tensor) -> None:
-        """Invariant: no storage is freed while another thread's forward pass may read it without the GIL."""
-        with self._lock:
-            for forward_pass in self._forward_passes:
-                if forward_pass.thread_id != threading.get_ident():
-                    forward_pass.replaced_data.append(tensor.detach())
-            tensor.data = data
 
     def _keeps_replica(self, key: str) -> bool:
         """The first rank may be ahead or behind with its writes, so the others pull only after a step or on request."""
@@ -335,7 +314,7 @@ class DenseStore:
             buffer = self._module.get_buffer(key)
             new_data = decode_buffer(values.copy(), buffer)
             if buffer.is_inference() or not torch.equal(new_data, buffer):
-                self._replace_data(buffer, new_data)
+                self.storage_pool.replace_data(key, buffer, new_data)
             self._known_values[key] = encode_buffer(buffer)
 
     def publish_buffers(self) -> None:
