@@ -19,6 +19,15 @@ namespace {
 
 constexpr int kUsageExitCode = 2;
 constexpr std::array<std::string_view, 3> kPathTypeNames = {"DIR", "FILE", "PATH"};
+constexpr std::array<std::string_view, 4> kNumberTypeNames = {"FLOAT", "N", "SIZE", "UINT"};
+
+/// CLI11 would drop a decimal comma, and read a leading zero as the prefix of an octal number.
+std::string normalize_number(std::string value) {
+  if (value.find(',') != std::string::npos)
+    throw CLI::ValidationError(fmt::format("a number must have no comma, got {:?}", value));
+  while (value.size() > 1 && value[0] == '0' && value[1] >= '0' && value[1] <= '9') value.erase(0, 1);
+  return value;
+}
 
 int report_error(const std::exception& error, int exit_code) {
   constexpr std::string_view kPrefix = "chainps: ";
@@ -29,7 +38,7 @@ int report_error(const std::exception& error, int exit_code) {
 }
 
 /// An empty value usually comes from an unset shell variable, and must not act like an omitted option. An option is a
-/// path if its type name says so.
+/// path or a number if its type name says so.
 void add_value_checks(CLI::App& command) {
   const auto check_path = [](const std::string& value) { return validate_file_path(value).message; };
   const auto check_location = [](const std::string& value) { return validate_location(value).message; };
@@ -38,6 +47,9 @@ void add_value_checks(CLI::App& command) {
     if (option->get_type_name().ends_with("|URL")) option->check(check_location);
     if (option->get_expected_min() > 0) option->check(check_value);
     if (contains_value(kPathTypeNames, option->get_type_name())) option->check(check_path);
+    const std::string type_name = option->get_type_name();
+    // A transform runs first, before the conversion of a size's unit.
+    if (contains_value(kNumberTypeNames, type_name.substr(0, type_name.find(':')))) option->transform(normalize_number);
   }
   for (CLI::App* subcommand : command.get_subcommands({})) add_value_checks(*subcommand);
 }
