@@ -110,6 +110,7 @@ ClusterFile ClusterFile::read(const Path& path) {
     reader.reject_value("etcd_user", "expected etcd_password_file too");
   }
   if (cluster.checkpoint_directory.empty()) reader.reject_value("checkpoint_directory", "expected a path");
+  cluster.checkpoint_directory = resolve_location(cluster.checkpoint_directory.native());
   if (cluster.checkpoint_increments > 0 && !cluster.is_shared_location(cluster.checkpoint_directory.native()))
     reader.reject_value("checkpoint_increments",
                         "expected checkpoint_storage = \"shared\", or an s3:// checkpoint_directory");

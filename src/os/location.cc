@@ -35,7 +35,11 @@ Status validate_location(std::string_view location) {
 std::string resolve_location(std::string_view location) {
   throw_if_error(validate_location(location));
   if (is_object_location(location)) return std::string(location.substr(0, location.find_last_not_of('/') + 1));
-  return (std::filesystem::absolute(location) / "").parent_path();
+  std::filesystem::path path;
+  for (const std::filesystem::path& component : std::filesystem::absolute(location)) {
+    if (!component.empty() && component != ".") path /= component;  // ".." stays, because it may follow a link.
+  }
+  return path;
 }
 
 }  // namespace chainps

@@ -14,7 +14,8 @@ inline bool is_object_location(std::string_view location) { return location.star
 
 /// Returns kInvalidArgument for another URL scheme, and for an invalid bucket or key.
 Status validate_location(std::string_view location);
-/// Returns the absolute path or the URL, without a trailing slash. Throws the error of validate_location().
+/// Returns the absolute path or the URL, without "." components or a trailing slash, as the catalog lists it. Throws
+/// the error of validate_location().
 std::string resolve_location(std::string_view location);
 
 inline std::string join_location(std::string_view directory, std::string_view name) {

@@ -67,6 +67,13 @@ TEST(Location, RefusesKeysThatAStoreMightNormalize) {
   EXPECT_EQ(resolve_location("s3://bucket/a b/"), "s3://bucket/a b");
 }
 
+TEST(Location, EqualPathsHaveOneSpelling) {
+  EXPECT_EQ(resolve_location("./a/"), resolve_location("a"));
+  EXPECT_EQ(resolve_location("/a/.//b/."), "/a/b");
+  EXPECT_EQ(resolve_location("/link/../b"), "/link/../b");
+  EXPECT_EQ(resolve_location("/"), "/");
+}
+
 TEST(S3Client, TenThousandPartsHoldFourTebibytes) {
   uint64_t byte_count = 0;
   for (size_t index = 0; index < 10'000; ++index) byte_count += get_part_bytes(index);
