@@ -53,6 +53,7 @@ std::vector<Peer> plan_tasks(const ClusterMap& map, CheckpointId id, const Check
     const size_t first_index = peers.size();
     for (uint32_t thread_index = 0; thread_index < info.thread_count; ++thread_index) {
       peers.push_back({info, thread_index, {id, info.id, CheckpointPhase::kScan, options.directory}});
+      peers.back().request.is_volatile = options.is_volatile;
       if (options.parent) peers.back().request.parent = options.parent->id;
     }
     for (const RangeConfig* range : ranges_by_writer[info.id]) {

@@ -20,6 +20,8 @@ struct CheckpointOptions {
   std::function<Status(const ClusterMap&, const Manifest&)> check_files;
   std::function<void()> before_publication;  // Runs, if set, once only the manifest remains to be written.
   std::optional<CheckpointParent> parent;    // Each replica that knows its changes since then writes only those.
+  /// The range files are not durable, and need not reach a disk. Invariant: the catalog lists no such checkpoint.
+  bool is_volatile = false;
 };
 
 /// One attempt to write a checkpoint that holds whole pushes, while training continues:

@@ -41,6 +41,7 @@ struct CheckpointRequest {
   uint64_t manifest_byte_count = 0;
   std::vector<std::byte> manifest_part;      // The next bytes of the file.
   std::vector<std::string> abandoned_names;  // Range files of failed servers, to be removed afterwards.
+  bool is_volatile = false;                  // See CheckpointOptions.
 };
 
 struct CheckpointResponse {

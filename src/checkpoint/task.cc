@@ -99,6 +99,7 @@ bool CheckpointTask::advance_range(size_t index) {
     auto file = store_.create_file(locate_file(get_range_file_name(request_.id, describe_file(index))));
     // The servers' logs and etcd may share the disk, and training stops if they cannot write.
     file->leave_free_space();
+    if (request_.is_volatile) file->make_volatile();
     writers_[index] = std::make_unique<RangeWriter>(assignment.range, *log, std::move(file), cut_, request_.parent);
   }
   if (!writers_[index] || !writers_[index]->can_continue(log)) {

@@ -164,6 +164,7 @@ struct Downloader {
     bool is_writing = true;
     try {
       DirectFile copy(path);
+      if (is_volatile) copy.make_volatile();
       is_writing = false;
       FileClient(loop, server, timeout).download_file({directory, path.filename()}, [&](auto bytes) {
         is_writing = true;
@@ -184,6 +185,7 @@ struct Downloader {
   std::vector<ServerInfo> servers;
   std::string directory;
   Duration timeout;
+  bool is_volatile = false;
 };
 
 }  // namespace
@@ -195,9 +197,10 @@ Manifest download_manifest(const ClusterFile& cluster, const std::string& direct
 }
 
 Manifest gather_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory,
-                           const std::filesystem::path& output_directory, Duration timeout) {
+                           const std::filesystem::path& output_directory, Duration timeout, bool is_volatile) {
   const auto create_downloader = [&, servers = list_reachable_servers(cluster, timeout)] {
-    return Downloader{EventLoop(cluster.read_credentials()), servers, resolve_location(directory.native()), timeout};
+    return Downloader{EventLoop(cluster.read_credentials()), servers, resolve_location(directory.native()), timeout,
+                      is_volatile};
   };
   const std::vector<Manifest> manifests = create_downloader().download_newest_manifests();
   const FileDescriptor lock = lock_output_directory(output_directory, [&](const std::string& name) {

@@ -9,8 +9,9 @@ namespace chainps {
 Manifest download_manifest(const ClusterFile& cluster, const std::string& directory, Duration timeout);
 
 /// Copies one intact file of each range, then the manifest, from `directory` on the servers to `output_directory`.
+/// With `is_volatile`, the copies are not durable.
 Manifest gather_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory,
-                           const std::filesystem::path& output_directory, Duration timeout);
+                           const std::filesystem::path& output_directory, Duration timeout, bool is_volatile = false);
 
 /// Returns kIoError if a writer of `manifest` does not see the file of the first range, so that `directory` is not
 /// shared, and kUnavailable if one cannot be checked within `timeout`. `map` must contain every writer.

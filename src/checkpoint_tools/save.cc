@@ -30,27 +30,20 @@ Status run_attempt(EventLoop& loop, const CheckpointCoordinator& coordinator, Du
   return *coordinator.get_outcome();
 }
 
-}  // namespace
-
-Manifest write_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory, Duration timeout,
-                          const std::stop_token& stop_token, const std::function<void()>& before_publication,
-                          const std::optional<CheckpointParent>& parent) {
+/// Sets the fields of `options` that follow from `cluster` and `directory`.
+Manifest run_attempts(const ClusterFile& cluster, const std::filesystem::path& directory, Duration timeout,
+                      const std::stop_token& stop_token, CheckpointOptions options) {
   EventLoop loop(cluster.read_credentials());
-  const std::string path = resolve_location(directory.native());
-  const bool is_shared = cluster.is_shared_location(path);
-  const auto check_files = [&](const ClusterMap& map, const Manifest& manifest) {
-    return is_shared && !is_object_location(path)
-               ? check_shared_directory(cluster, map, path, manifest, kSharedCheckTimeout)
-               : Status{};
-  };
+  options.directory = resolve_location(directory.native());
+  options.is_shared = cluster.is_shared_location(options.directory);
+  if (options.is_shared && !is_object_location(options.directory)) {
+    options.check_files = [&](const ClusterMap& map, const Manifest& manifest) {
+      return check_shared_directory(cluster, map, options.directory, manifest, kSharedCheckTimeout);
+    };
+  }
   for (TimePoint deadline = TimePoint::max();;) {
-    CheckpointCoordinator coordinator(loop, cluster.managers,
-                                      {.directory = path,
-                                       .is_shared = is_shared,
-                                       .unix_time_s = get_unix_time_s(),
-                                       .check_files = check_files,
-                                       .before_publication = before_publication,
-                                       .parent = parent});
+    options.unix_time_s = get_unix_time_s();
+    CheckpointCoordinator coordinator(loop, cluster.managers, options);
     const Status status = run_attempt(loop, coordinator, timeout, stop_token);
     if (status.is_ok()) return coordinator.get_manifest();
     if (status.code != StatusCode::kResourceExhausted) {
@@ -60,6 +53,20 @@ Manifest write_checkpoint(const ClusterFile& cluster, const std::filesystem::pat
     // The delay is random, because two coordinators that start together refuse each other.
     std::this_thread::sleep_for(Duration(loop.generate_random() % kMaxAttemptDelay.count()));
   }
+}
+
+}  // namespace
+
+Manifest write_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory, Duration timeout,
+                          const std::stop_token& stop_token, const std::function<void()>& before_publication,
+                          const std::optional<CheckpointParent>& parent) {
+  return run_attempts(cluster, directory, timeout, stop_token,
+                      {.before_publication = before_publication, .parent = parent});
+}
+
+Manifest write_volatile_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory, Duration timeout,
+                                   const std::stop_token& stop_token, const std::optional<CheckpointParent>& parent) {
+  return run_attempts(cluster, directory, timeout, stop_token, {.parent = parent, .is_volatile = true});
 }
 
 // Invariant: only a checkpoint that the catalog lists is reported as saved. A drain hands over no other.

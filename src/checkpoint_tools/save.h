@@ -23,6 +23,10 @@ Manifest write_checkpoint(const ClusterFile& cluster, const std::filesystem::pat
                           const std::function<void()>& before_publication = {},
                           const std::optional<CheckpointParent>& parent = {});
 
+/// Likewise for a checkpoint that the caller reads and removes at once. Its files may stay in the page cache.
+Manifest write_volatile_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory, Duration timeout,
+                                   const std::stop_token& stop_token, const std::optional<CheckpointParent>& parent);
+
 /// Takes a manual checkpoint: write_checkpoint(), after which the managers add it to their catalog.
 Manifest save_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory,
                          Duration timeout = kCheckpointTimeout, const std::stop_token& stop_token = {},

@@ -63,6 +63,10 @@ class ThreadedFileSystem::Output final : public OutputFile {
 
   void leave_free_space() override { leaves_free_space_ = true; }
 
+  void make_volatile() override {
+    parent_.submit_job(path_, [state = state_] { state->run_unless_failed([&] { state->file->make_volatile(); }); });
+  }
+
   void append_bytes(Buffer bytes) override {
     batch_bytes_ += bytes.size();
     if (bytes.size() <= Buffer::kBlockBytes / 2) bytes = copy_to_own_block(bytes);

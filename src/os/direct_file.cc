@@ -69,6 +69,10 @@ void DirectFile::reopen_file() {
 void DirectFile::sync_file() {
   reopen_file();
   write_bytes(partial_block_);
+  if (is_volatile_) {
+    file_ = {};  // A network file system sends the bytes at the close. The reader's checksums reveal a failure.
+    return;
+  }
   if (fdatasync(file_.get()) != 0) throw_errno("cannot sync {}", path_.native());
   posix_fadvise(file_.get(), 0, static_cast<off_t>(offset_), POSIX_FADV_DONTNEED);
   if (directory_) directory_->check_link(path_.filename(), file_);
@@ -85,7 +89,7 @@ uint64_t DirectFile::get_free_bytes() const {
 }
 
 void DirectFile::write_bytes(std::span<const std::byte> bytes) {
-  const bool is_direct = bytes.size() >= kMinDirectBytes && !has_direct_write_failed_;
+  const bool is_direct = bytes.size() >= kMinDirectBytes && !has_direct_write_failed_ && !is_volatile_;
   // A file system without O_DIRECT gets the same writes, buffered. Most refuse the flag, but overlayfs the write.
   if (std::exchange(is_direct_, is_direct) != is_direct) fcntl(file_.get(), F_SETFL, is_direct ? O_DIRECT : 0);
   try {

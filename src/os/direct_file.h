@@ -24,6 +24,8 @@ class DirectFile {
   /// Creates `name` in `directory`. A sync then fails unless the file is still there.
   DirectFile(std::shared_ptr<LockedDirectory> directory, const std::string& name);
 
+  /// See OutputFile::make_volatile().
+  void make_volatile() { is_volatile_ = true; }
   void append_buffers(std::span<const Buffer> buffers);
   /// Makes the content and the name durable.
   void sync_file();
@@ -40,6 +42,7 @@ class DirectFile {
   FileDescriptor file_;
   uint64_t offset_ = 0;                   // Of `partial_block_`.
   std::vector<std::byte> partial_block_;  // The end of the content.
+  bool is_volatile_ = false;
   bool is_direct_ = false;
   bool has_direct_write_failed_ = false;
   bool is_name_durable_ = false;

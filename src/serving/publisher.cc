@@ -126,7 +126,7 @@ class Publisher {
     if (compactor_) compactor_->pause_until(start_time + options_.interval / 2);
     if (!has_all_needed_versions()) parent_.reset();
     const Manifest manifest =
-        write_checkpoint(cluster_, get_checkpoint_location(), options_.timeout, stop_token_, {}, parent_);
+        write_volatile_checkpoint(cluster_, get_checkpoint_location(), options_.timeout, stop_token_, parent_);
     const auto save_time = PublishClock::now();
     if (published_count_ == 0) {
       std::vector<TableSpec> tables;
@@ -167,7 +167,7 @@ class Publisher {
     std::string location = get_checkpoint_location();
     if (count_ranges_with_file(manifest.id, list_location(location)) == manifest.ranges.size()) return location;
     const std::filesystem::path& path = gathered_directory.emplace("chainps-publish").get_path();
-    gather_checkpoint(cluster_, location, path, options_.timeout);
+    gather_checkpoint(cluster_, location, path, options_.timeout, /*is_volatile=*/true);
     return path;
   }
 

@@ -21,6 +21,9 @@ class OutputFile {
   /// Makes appends fail, as on a full disk, before they use the last free space, which other files may need more.
   /// Call it before the first append.
   virtual void leave_free_space() {}
+  /// For a file that is soon read and removed: it stays in the page cache, and sync_bytes() then only makes it
+  /// readable, on other machines too. Call it before the first append.
+  virtual void make_volatile() {}
   /// Queues `bytes`, and may keep a reference. The caller must not modify them afterwards.
   virtual void append_bytes(Buffer bytes) = 0;
   /// Calls back once the file's name and all bytes appended so far survive a power loss. After a failed write or

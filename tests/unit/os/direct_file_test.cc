@@ -15,10 +15,11 @@
 namespace chainps {
 namespace {
 
-TEST(DirectFile, HoldsExactlyTheBufferedAndDirectAppendsAfterEachSync) {
+void check_content_after_each_sync(bool is_volatile) {
   const TemporaryDirectory directory("chainps-direct-file");
   const std::filesystem::path path = directory.get_path() / "file";
   DirectFile file(path);
+  if (is_volatile) file.make_volatile();
   std::mt19937 random(1);
   std::string expected_content;
   for (int append_index = 0; append_index < 40; ++append_index) {
@@ -30,6 +31,14 @@ TEST(DirectFile, HoldsExactlyTheBufferedAndDirectAppendsAfterEachSync) {
     file.sync_file();
     ASSERT_TRUE(read_file(path) == expected_content) << "after append " << append_index;
   }
+}
+
+TEST(DirectFile, HoldsExactlyTheBufferedAndDirectAppendsAfterEachSync) {
+  check_content_after_each_sync(/*is_volatile=*/false);
+}
+
+TEST(DirectFile, VolatileFileHoldsExactlyTheAppendsAfterEachSync) {
+  check_content_after_each_sync(/*is_volatile=*/true);
 }
 
 TEST(DirectFile, WritesMoreFilesThanTheDescriptorLimit) {
