@@ -10,6 +10,10 @@ namespace chainps {
 namespace {
 constexpr Duration kStepRetryDelay = 500us;
 constexpr Duration kAssignmentRetryDelay = 5ms;
+// No disk slows the scan of a volatile increment, which recurs every few seconds. At full speed it would set the p99 of
+// the pushes, so it takes smaller steps, and pauses for the bytes that it has written (journal/serving.md).
+constexpr size_t kPacedChunkDivisor = 4;
+constexpr Duration kPacedDelayPerKiB = 8us;
 }  // namespace
 
 CheckpointTask::CheckpointTask(const CheckpointContext& context, CheckpointStore& store, CheckpointRequest request)
@@ -85,10 +89,14 @@ void CheckpointTask::take_step() {
   if (is_scanning && (log == nullptr || (writers_[index] && !writers_[index]->can_continue(log)))) {
     return step_timer_.fire_within(kAssignmentRetryDelay);
   }
+  const auto count_file_bytes = [&] { return writers_[index] ? writers_[index]->get_records().get_byte_count() : 0; };
+  const uint64_t old_byte_count = count_file_bytes();
   const bool is_finished = advance_range(index);
+  const auto written_kib = static_cast<int64_t>((count_file_bytes() - old_byte_count) / kKiB);
   // Ranges are scanned one at a time, because each file receives all its range's pushes from its start to the cut.
   if (!is_finished && !is_scanning) unfinished_indexes_.push_back(unfinished_indexes_.front());
   if (is_finished || !is_scanning) unfinished_indexes_.pop_front();
+  if (is_scanning && is_paced()) return step_timer_.fire_within(written_kib * kPacedDelayPerKiB);
   step_timer_.fire_within(is_finished || is_scanning ? 0s : kStepRetryDelay);
 }
 
@@ -109,7 +117,8 @@ bool CheckpointTask::advance_range(size_t index) {
   }
   RangeWriter& writer = *writers_[index];
   status_ = writer.get_status();
-  if (request_.phase == CheckpointPhase::kScan) return writer.try_scan(context_.limits.chunk_bytes);
+  if (request_.phase == CheckpointPhase::kScan)
+    return writer.try_scan(context_.limits.chunk_bytes / (is_paced() ? kPacedChunkDivisor : 1));
   if (request_.phase == CheckpointPhase::kStop) return writer.try_stop(assignment.barrier_index, request_.id);
   return writer.try_sync(assignment.barrier_index);
 }

@@ -61,6 +61,7 @@ class CheckpointTask : public std::enable_shared_from_this<CheckpointTask> {
   [[nodiscard]] RangeLog* find_log(const RangeAssignment& assignment) const;
   [[nodiscard]] RangeFile describe_file(size_t index) const;
   [[nodiscard]] StoredFile locate_file(std::string_view name) const;
+  [[nodiscard]] bool is_paced() const { return request_.is_volatile && request_.parent; }
   [[nodiscard]] size_t count_queued_bytes() const;
 
   const CheckpointContext& context_;
