@@ -92,6 +92,7 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [Workloads that nobody had tuned for](untuned-workloads.md)
 - [The cost of the fixes on the standard workload](fix-costs-standard-workload.md)
 - [The cost of the lifecycle changes on the standard workload](lifecycle-costs-standard-workload.md)
+- [Performance figures from the development of 0.4.0](earlier-performance.md)
 
 ## Many machines and workers
 
