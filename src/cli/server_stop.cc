@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "cli/drain.h"
+#include "cli/status_report.h"
 #include "client/blocking_calls.h"
 #include "membership/decision/server_actions.h"
 #include "membership/status/move_progress.h"
@@ -105,16 +106,6 @@ class StopDrain {
   bool is_saving_ = false;
   std::optional<std::string_view> end_reason_;
 };
-
-/// Whether several members of `range` have snapshots of its current epoch, from which a rebuild can start.
-bool has_current_snapshots(const StatusResponse& status, const RangeConfig& range) {
-  return range.members.size() > 1 && std::ranges::all_of(range.members, [&](ServerId member) {
-           const ServerStatus* server =
-               find_element(status.servers, member, [](const ServerStatus& entry) { return entry.info.id; });
-           const ReplicaReport* report = find_element(server->replicas, range.id, &ReplicaReport::range);
-           return report != nullptr && report->snapshot_epoch == range.epoch;
-         });
-}
 
 /// Invariant: a stop is not one of the two failures that a range tolerates, so `server` may discard its data only if no
 /// rebuild can need it. That other members serve does not suffice, because both may crash before the repair ends.

@@ -53,6 +53,7 @@ Json describe_range(const StatusResponse& response, const RangeConfig& range) {
                                   [](const FormerMember& former_member) { return format_id(former_member.server); })},
           {"copied_bytes", copy.copied_bytes},
           {"copy_total_bytes", copy.total_bytes},
+          {"has_pair_snapshots", has_current_snapshots(response, range)},
           {"lost", range.is_lost},
           {"stall_reason", stall != nullptr ? Json(stall->reason) : Json()}};
 }

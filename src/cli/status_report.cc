@@ -16,4 +16,13 @@ uint64_t count_rows(const ServerStatus& server) {
   return row_count;
 }
 
+bool has_current_snapshots(const StatusResponse& status, const RangeConfig& range) {
+  return range.members.size() > 1 && std::ranges::all_of(range.members, [&](ServerId member) {
+           const ServerStatus* server =
+               find_element(status.servers, member, [](const ServerStatus& entry) { return entry.info.id; });
+           const ReplicaReport* report = find_element(server->replicas, range.id, &ReplicaReport::range);
+           return report != nullptr && report->snapshot_epoch == range.epoch;
+         });
+}
+
 }  // namespace chainps

@@ -27,4 +27,7 @@ uint64_t count_rows(const ServerStatus& server);
 std::string format_status_json(const StatusReport& report, const nlohmann::ordered_json& additions);
 std::string format_status_text(const StatusReport& report);
 
+/// Whether several members of `range` have snapshots of its current epoch, from which a rebuild can start.
+bool has_current_snapshots(const StatusResponse& status, const RangeConfig& range);
+
 }  // namespace chainps

@@ -182,6 +182,10 @@ class Cluster:
     def wait_for_status(self, is_expected):
         return wait_until(self.get_status, is_expected)
 
+    def wait_for_pair_snapshots(self):
+        """Until then a crash of both remaining members, after that of the third, exceeds what a range tolerates."""
+        self.wait_for_status(lambda status: {entry["has_pair_snapshots"] for entry in status["ranges"]} == {True})
+
     def wait_for_map(self):
         """Returns a status with a map, which no manager may have just after the start of all of them."""
         return self.wait_for_status(lambda status: status["map_version"] > 0)

@@ -64,6 +64,8 @@ def test_crash_of_all_processes_before_the_next_checkpoint_loses_nothing(cluster
     cluster.start("--threads", 1, servers=4 if origin == "stop without a server" else 3, ranges=4)
     if origin != "stop and lost directory":
         cluster.control_nodes("kill", "server-1")
+    if origin == "synced epoch":
+        cluster.wait_for_pair_snapshots()
     push_row(cluster)
     crash_cluster(cluster) if origin == "synced epoch" else cluster.stop()
     if origin == "stop and lost directory":
@@ -292,6 +294,7 @@ def test_old_and_empty_directory_of_a_synced_range_serve_no_old_rows(cluster, st
     servers = cluster.data_directory / "servers"
     cluster.start("--threads", 1, ranges=3)
     cluster.control_nodes("kill", "server-1")
+    cluster.wait_for_pair_snapshots()
     push_row(cluster)
     shutil.copytree(servers / "server-0", tmp_path / "old", ignore=shutil.ignore_patterns("*-tmp"))
     push_row(cluster)

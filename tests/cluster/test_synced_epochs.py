@@ -30,6 +30,7 @@ def test_up_waits_for_the_synced_files_of_ranges_that_were_reported_lost(cluster
     ids = np.arange(40_000)  # Their files take longer to read than 'up' takes to see the returned servers.
     with chainps.connect(cluster.file) as client:
         client.create_table("item", 256).assign(ids, np.ones((len(ids), 256), np.float32))
+    cluster.wait_for_pair_snapshots()
     cluster.control_nodes("kill", "server-0", "server-2")
     cluster.wait_for_status(lambda status: all(entry["lost"] for entry in status["ranges"]))
     run_chainps("down", "--data-dir", cluster.data_directory, expect_success=False)
