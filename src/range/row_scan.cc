@@ -16,11 +16,14 @@ size_t RowChunk::get_byte_count() const {
 }
 
 void RowChunk::export_records(std::byte* destination) const {
-  constexpr size_t kPrefetchDistance = 8;
+  constexpr size_t kPrefetchDistance = 16;
   constexpr size_t kMaxPrefetchBytes = 512;
   for (const RecordKind kind : kRecordKinds) {
     const std::vector<const std::byte*>& sources = get_records(kind);
     const size_t record_bytes = rows->get_record_bytes(kind);
+    for (size_t index = 0; index < std::min(sources.size(), kPrefetchDistance); ++index) {
+      prefetch_bytes(sources[index], std::min(record_bytes, kMaxPrefetchBytes));
+    }
     for (size_t index = 0; index < sources.size(); ++index) {
       prefetch_bytes(sources[std::min(index + kPrefetchDistance, sources.size() - 1)],
                      std::min(record_bytes, kMaxPrefetchBytes));
@@ -53,6 +56,17 @@ void RowScan::fill_chunk(RowChunk& chunk, RingPosition first_position, size_t by
     const bool is_row = counters.empty() || (!rows.empty() && rows.front().position < counters.front().position);
     const RecordKind kind = is_row ? RecordKind::kRow : RecordKind::kPushCounter;
     std::span<const PositionedRecord>& remaining = is_row ? rows : counters;
+    if (counters.empty() && !may_have_expired) {
+      // Only the last record of the partition, and the first that does not fit, need the tests below.
+      const size_t row_bytes = chunk.rows->get_record_bytes();
+      const size_t count = std::min(rows.size() - 1, (byte_limit - std::min(byte_limit, byte_count)) / row_bytes);
+      std::vector<const std::byte*>& records = chunk.records[to_underlying(RecordKind::kRow)];
+      records.resize(records.size() + count);
+      std::ranges::transform(rows.first(count), records.end() - static_cast<ptrdiff_t>(count),
+                             &PositionedRecord::record);
+      byte_count += count * row_bytes;
+      rows = rows.subspan(count);
+    }
     const auto [position, record] = remaining.front();
     const bool has_expired = may_have_expired && chunk.rows->has_expired(record, position);
     const size_t record_bytes = chunk.rows->get_record_bytes(kind);

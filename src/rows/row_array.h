@@ -51,12 +51,13 @@ class RowArray {
 
   template <class Visitor>
   void for_each_record(const Visitor& visitor) const {
+    const size_t record_bytes = record_bytes_;
     prefetch_chunk(0);
     for (size_t index = 0; index < chunks_.size(); ++index) {
       // One prefetch per record is up to twice as fast as one burst per chunk.
       const std::byte* later_record = chunks_[std::min(index + 1, chunks_.size() - 1)].begin;
       for (std::byte *record = chunks_[index].begin, *end = get_used_end(index); record != end;
-           record += record_bytes_, later_record += record_bytes_) {
+           record += record_bytes, later_record += record_bytes) {
         __builtin_prefetch(later_record);
         visitor(record);
       }

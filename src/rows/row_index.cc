@@ -19,7 +19,7 @@ void RowIndex::reset_buckets(size_t entry_count) {
     buckets_ = bucket_count > 0 ? reinterpret_cast<IndexBucket*>(memory_.allocate(get_allocated_bytes())) : nullptr;
   }
   std::uninitialized_fill_n(buckets_, bucket_count_, IndexBucket{});
-  free_slot_count_ = static_cast<uint32_t>(kMaxLoadPercent * bucket_count_ * IndexBucket::kSlotCount / 100);
+  free_slot_count_ = static_cast<uint32_t>(get_capacity());
 }
 
 void RowIndex::fill_buckets(std::span<const PositionedRecord> records) {

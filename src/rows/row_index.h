@@ -36,8 +36,10 @@ struct alignas(kCacheLineBytes) IndexBucket {
   /// Returns a bit mask of the slots that have `tag`.
   [[nodiscard]] uint32_t match_slots(uint16_t tag) const {
 #ifdef __SSE2__
-    const __m128i words =
-        _mm_cmpeq_epi16(*reinterpret_cast<const __m128i*>(tags.data()), _mm_set1_epi16(static_cast<int16_t>(tag)));
+    // With _mm_set1_epi16(), GCC may spill 16 bits and reload 32. That load waits until all earlier stores have left
+    // the core, including those that miss the cache.
+    const __m128i pattern = _mm_set1_epi32(static_cast<int32_t>(tag * 0x10001U));
+    const __m128i words = _mm_cmpeq_epi16(*reinterpret_cast<const __m128i*>(tags.data()), pattern);
     return _mm_movemask_epi8(_mm_packs_epi16(words, _mm_setzero_si128()));
 #else
     uint32_t slots = 0;
@@ -130,6 +132,8 @@ class RowIndex {
     return bucket_count_ > 0 ? BucketSpan{buckets_, bucket_count_} : BucketSpan{&kEmptyBucket, 1};
   }
   [[nodiscard]] size_t get_allocated_bytes() const { return bucket_count_ * sizeof(IndexBucket); }
+  /// The number of entries and tombstones at the maximum load.
+  [[nodiscard]] size_t get_capacity() const { return kMaxLoadPercent * bucket_count_ * IndexBucket::kSlotCount / 100; }
   [[nodiscard]] bool has_room() const { return free_slot_count_ > 0; }
   /// Whether a reset for `entry_count` entries would free over half of the memory.
   [[nodiscard]] bool is_oversized(size_t entry_count) const {
@@ -142,6 +146,11 @@ class RowIndex {
   /// Returns the argument of reset_buckets() with which `entry_count` entries reach the mean load.
   static size_t scale_to_mean_load(size_t entry_count) {
     return entry_count * 2 * kInitialLoadPercent / (kInitialLoadPercent + kMaxLoadPercent);
+  }
+
+  /// Returns what to add to the argument of reset_buckets() for a capacity of twice `entry_count`.
+  static size_t get_doubling_margin(size_t entry_count) {
+    return entry_count * (2 * kInitialLoadPercent - kMaxLoadPercent) / kMaxLoadPercent;
   }
 
   /// The id must be absent, and has_room() true. `bucket` is the first of its probe sequence that is not full.

@@ -16,6 +16,8 @@ constexpr size_t kMaxPrefetchBytes = 1024;
 /// A slice has about this much of records and values. The prefetcher stays one to two slices ahead, which covers the
 /// latency of the memory and fits the level 1 cache.
 constexpr size_t kSliceBytes = 8 * kKiB;
+/// In such a batch, each further round of probes has too few misses to hide their latency, so they start earlier.
+constexpr size_t kMaxShortBatchSize = 128;
 
 /// Is prefetched in place of a missing record, and so stays in the cache.
 alignas(kCacheLineBytes) std::array<std::byte, kMaxPrefetchBytes> placeholder_record;
@@ -34,13 +36,13 @@ void RowLookup::add_run(const RowTable& table, std::span<const uint64_t> ids, si
       std::min(kSliceBytes >> (std::bit_width(record_bytes + value_bytes) - 1), kMaxSliceRowCount);
   prefetch_runs_[run_count_] = {values.data, static_cast<uint32_t>(ids.size()), values.stride, record_bytes,
                                 value_bytes};
-  runs_[run_count_++] = {&table, ids.data(), ids.size(), count_, slice_row_count, table.rows_.get_version()};
+  runs_[run_count_++] = {&table, ids.data(), ids.size(), count_, slice_row_count, table.rows_.get_layout_version()};
   count_ += ids.size();
 }
 
 void RowLookup::find_home_buckets() {
   const std::span runs(runs_.data(), run_count_);
-  for (const Run& run : runs) run.table->rows_.prefetch_directory();
+  for (const Run& run : runs) run.table->rows_.prefetch_directory(run.ids[0]);
   for (const Run run : runs) {
     const RowStore& rows = run.table->rows_;
     for (size_t index = 0; index < run.id_count; ++index) {
@@ -60,7 +62,13 @@ inline bool RowLookup::match_bucket(size_t index) {
                            bucket.get_record(std::countr_zero(slots | 1U << IndexBucket::kSlotCount))};
   const bool is_full = bucket.is_full();
   candidates_[index] = records[slots != 0 ? 1 : 0];
-  return (slots | uint32_t{!is_full}) == 0;
+  const bool continues = (slots | uint32_t{!is_full}) == 0;
+  if (count_ <= kMaxShortBatchSize) {
+    const IndexBucket* next = &bucket + (continues ? 1 : 0);
+    __builtin_prefetch(next);
+    __builtin_prefetch(next + (continues ? 1 : 0));
+  }
+  return continues;
 }
 
 void RowLookup::find_candidates(RowPrefetcher& prefetcher) {
@@ -105,8 +113,8 @@ FoundRows RowLookup::confirm_slice(const Run& run, size_t first_index, RowPrefet
   while (prefetcher.get_row_count() < min_prefetched_count) prefetcher.prefetch_next_row();
 
   const RowTable& table = *run.table;
-  // Invariant: no candidate is read after its store has changed, because its record may have moved.
-  const bool are_candidates_valid = table.rows_.get_version() == run.store_version;
+  // Invariant: no candidate is read after a record of its store has moved.
+  const bool are_candidates_valid = table.rows_.get_layout_version() == run.layout_version;
   for (size_t index = 0; index < ids.size(); ++index) {
     std::byte* record = candidates_[offset + index];
     if (record == placeholder_record.data()) {

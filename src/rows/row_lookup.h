@@ -56,7 +56,7 @@ class RowLookup {
     size_t id_count;
     size_t offset;  // Of its first id in the batch.
     size_t slice_row_count;
-    uint64_t store_version;  // When its candidates were found.
+    uint64_t layout_version;  // Of the store, when its candidates were found.
   };
   struct Probe {
     uint16_t index;  // In the batch.

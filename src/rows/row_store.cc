@@ -40,13 +40,13 @@ size_t RowStore::estimate_allocated_bytes(uint64_t row_count) const {
 }
 
 size_t RowStore::estimate_growth_bytes(uint64_t new_row_count) const {
-  constexpr size_t kMaxIndexEntryBytes = 15;
+  const size_t max_index_entry_bytes = StorePartition::doubles_index(record_bytes_) ? 21 : 15;
   const uint64_t row_count = row_count_ + new_row_count;
   const size_t row_limit = get_base_row_limit(record_bytes_, row_count);
   const size_t chunk_capacity = RowArray::compute_chunk_capacity(record_bytes_, std::min(row_count, 2 * row_limit));
   // Each partition's unused capacity changes by less than a chunk, and these changes are independent.
   const auto chunk_count = std::min(new_row_count, static_cast<uint64_t>(std::sqrt(row_count / row_limit + 1)));
-  return new_row_count * (record_bytes_ + kMaxIndexEntryBytes) + chunk_count * (chunk_capacity - 1) * record_bytes_;
+  return new_row_count * (record_bytes_ + max_index_entry_bytes) + chunk_count * (chunk_capacity - 1) * record_bytes_;
 }
 
 size_t RowStore::find_partition(RingPosition position) const {
@@ -114,8 +114,11 @@ void RowStore::obtain_records(std::span<const uint64_t> ids, ObtainedRecord* rec
     }
     records[index] = result;
     if (!result.is_new) continue;
-    if (is_sequential)
+    if (is_sequential) {
       prefetch_bytes(result.record + kSequentialPrefetchBytes, std::min(record_bytes_, kSequentialPrefetchBytes));
+    } else {
+      __builtin_prefetch(result.record + record_bytes_ + kCacheLineBytes);  // For the next batch in this partition.
+    }
     ++row_count_;
     rows->set_version(++last_version_);
   }
@@ -126,7 +129,7 @@ void RowStore::make_room(RingPosition position) {
   // A partition that is filled in ring order gets about as many records as its predecessor.
   const bool is_last = index > 0 && index + 1 == partitions_.size();
   const size_t expected_count = is_last ? partitions_[index - 1]->get_row_count() : 0;
-  change_partition(index, [&](StorePartition& rows) { rows.make_room(expected_count); });
+  resize_partition(index, [&](StorePartition& rows) { rows.make_room(expected_count); });
   if (partitions_[index]->get_row_count() >= get_row_limit(index)) full_positions_.push_back(position);
 }
 
@@ -209,6 +212,7 @@ void RowStore::rebuild_store() {
   std::vector<RingPosition> boundaries = std::exchange(boundaries_, {});
   std::vector<Partition> partitions = std::exchange(partitions_, {});
   row_count_ = allocated_bytes_ = 0;
+  ++layout_version_;
   for (size_t index = 0; index < partitions.size(); ++index) {
     if (partitions[index]->get_row_count() == 0) continue;
     row_count_ += partitions[index]->get_row_count();

@@ -29,15 +29,15 @@ class RowStore {
   [[nodiscard]] size_t get_allocated_bytes() const { return allocated_bytes_; }
   [[nodiscard]] RingPosition get_position(uint64_t id) const { return get_position_(id); }
   /// No record has moved while it is unchanged.
-  [[nodiscard]] uint64_t get_version() const { return last_version_; }
+  [[nodiscard]] uint64_t get_layout_version() const { return layout_version_; }
   /// Returns the expected memory of a store with `row_count` records.
   [[nodiscard]] size_t estimate_allocated_bytes(uint64_t row_count) const;
   /// Returns the memory that `new_row_count` more records are unlikely to exceed. It depends on their positions.
   [[nodiscard]] size_t estimate_growth_bytes(uint64_t new_row_count) const;
 
-  /// Starts to load what get_buckets() accesses. The misses in a larger directory overlap by themselves.
-  [[gnu::always_inline]] void prefetch_directory() const {
-    prefetch_bytes(directory_.data(), std::min(directory_.size() * sizeof(uint64_t), 4 * kCacheLineBytes));
+  /// Starts to load what get_buckets() accesses for `id`.
+  [[gnu::always_inline]] void prefetch_directory(uint64_t id) const {
+    __builtin_prefetch(&directory_[get_slot(get_position(id))]);
   }
   /// Returns the index of the partition that covers `position`.
   [[nodiscard]] BucketSpan get_buckets(RingPosition position) const {
@@ -127,9 +127,15 @@ class RowStore {
   }
   [[nodiscard]] size_t get_row_limit(size_t index) const;
 
-  /// Calls `change` with the partition, and then updates the totals and the directory.
+  /// Like resize_partition(), but `change` may move records.
   template <class Change>
   void change_partition(size_t index, const Change& change) {
+    ++layout_version_;
+    resize_partition(index, change);
+  }
+  /// Calls `change` with the partition, and then updates the totals and the directory. It must move no record.
+  template <class Change>
+  void resize_partition(size_t index, const Change& change) {
     StorePartition& rows = *partitions_[index];
     const BucketSpan previous = rows.get_buckets();
     row_count_ -= rows.get_row_count();
@@ -162,6 +168,7 @@ class RowStore {
   uint32_t slot_shift_ = 0;
   TableId table_;
   PositionFunction get_position_;
+  uint64_t layout_version_ = 0;
 
   size_t record_bytes_;
   MemorySource& memory_;

@@ -13,8 +13,16 @@ void StorePartition::rebuild_index(std::span<const PositionedRecord> records, si
   used_arc_ = used;
 }
 
+size_t StorePartition::get_growth_margin() const {
+  return doubles_index(records_.get_record_bytes()) ? RowIndex::get_doubling_margin(get_row_count()) : 0;
+}
+
 void StorePartition::make_room(size_t expected_count) {
-  if (!index_.has_room()) rebuild_index(list_unsorted_records(), /*extra_count=*/1);
+  if (!index_.has_room()) {
+    // An index that tombstones have filled belongs to a partition that need not be growing.
+    const bool is_growing = get_row_count() >= index_.get_capacity();
+    rebuild_index(list_unsorted_records(), /*extra_count=*/1 + (is_growing ? get_growth_margin() : 0));
+  }
   records_.make_room(expected_count);
 }
 
@@ -81,8 +89,8 @@ void StorePartition::move_records(RingPosition boundary, StorePartition& upper) 
   const std::span<PositionedRecord> upper_records = std::span(records).subspan(lower_count);
   const std::vector<std::byte*> copies = records_.move_tail(lower_count, upper.records_);
   for (size_t index = 0; index < copies.size(); ++index) upper_records[index].record = copies[index];
-  rebuild_index(std::span(records).first(lower_count));
-  upper.rebuild_index(upper_records);
+  rebuild_index(std::span(records).first(lower_count), get_growth_margin());
+  upper.rebuild_index(upper_records, upper.get_growth_margin());
 }
 
 RingPosition StorePartition::choose_boundary() const {
@@ -104,7 +112,7 @@ std::vector<PositionedRecord> StorePartition::list_records() const {
   if (std::ranges::is_sorted(unsorted, {}, &PositionedRecord::position)) return unsorted;
 
   // A bucket sort, since positions are uniform. A comparison sort would take a third of a copy's time.
-  const auto shift = static_cast<uint32_t>(std::bit_width((used_arc_.last - used_arc_.first) / unsorted.size() / 4));
+  const auto shift = static_cast<uint32_t>(std::bit_width((used_arc_.last - used_arc_.first) / unsorted.size() / 2));
   const auto get_bin = [shift, first = used_arc_.first](RingPosition position) { return (position - first) >> shift; };
   std::vector<uint32_t> offsets(get_bin(used_arc_.last) + 1);
   for (const PositionedRecord& entry : unsorted) ++offsets[get_bin(entry.position)];

@@ -34,6 +34,10 @@ class alignas(kCacheLineBytes) StorePartition {
   StorePartition(TableId table, size_t record_bytes, MemorySource& memory)
       : index_(memory), records_(record_bytes, memory), get_position_(table) {}
 
+  /// Each growth of an index reads all ids, which are then a cache miss each. Doubling it needs fewer of those reads,
+  /// for at most 2% more memory. See journal/row-creation.md.
+  static constexpr bool doubles_index(size_t record_bytes) { return record_bytes >= kCacheLineBytes; }
+
   [[nodiscard]] size_t get_row_count() const { return records_.get_row_count(); }
   [[nodiscard]] size_t get_allocated_bytes() const {
     return records_.get_allocated_bytes() + index_.get_allocated_bytes();
@@ -100,7 +104,8 @@ class alignas(kCacheLineBytes) StorePartition {
   /// Calls `visitor(record, position)` with each record.
   template <class Visitor>
   void for_each_record(const Visitor& visitor) const {
-    records_.for_each_record([&](std::byte* record) { visitor(record, get_position_(read_record_id(record))); });
+    const PositionFunction get_position = get_position_;  // The visitor's stores could alias the member.
+    records_.for_each_record([&](std::byte* record) { visitor(record, get_position(read_record_id(record))); });
   }
   /// In the order of their positions.
   [[nodiscard]] std::vector<PositionedRecord> list_records() const;
@@ -111,6 +116,8 @@ class alignas(kCacheLineBytes) StorePartition {
   static Arc extend_arc(const Arc& arc, RingPosition position) {
     return {std::min(arc.first, position), std::max(arc.last, position)};
   }
+  /// Returns the `extra_count` of rebuild_index() for a partition that grows.
+  [[nodiscard]] size_t get_growth_margin() const;
   void rebuild_index() { rebuild_index(list_unsorted_records()); }
   /// `records` are all those of the partition.
   void rebuild_index(std::span<const PositionedRecord> records, size_t extra_count = 0);

@@ -108,6 +108,24 @@ TEST_P(RowStoreTest, ABatchInsertsARepeatedIdOnce) {
   check_store(store_);
 }
 
+TEST_P(RowStoreTest, NoRecordMovesWhileTheLayoutVersionIsUnchanged) {
+  std::map<uint64_t, std::byte*> records;  // Since the last change of the version.
+  uint64_t version = store_.get_layout_version();
+  uint64_t change_count = 0;
+  for (uint64_t id = 0; id < get_id_count(); ++id) {
+    insert_id(id);
+    if (id % 50 == 49) erase_id(id - 10);
+    if (store_.get_layout_version() != version) {
+      version = store_.get_layout_version();
+      ++change_count;
+      records.clear();
+    }
+    records[id] = store_.find_record(id);
+    for (const auto& [earlier_id, record] : records) ASSERT_EQ(store_.find_record(earlier_id), record);
+  }
+  EXPECT_LT(change_count, get_id_count() / 2);
+}
+
 TEST_P(RowStoreTest, MemoryStaysLevelUnderChurn) {
   for (uint64_t id = 0; id < get_id_count(); ++id) insert_id(id);
   const size_t initial_bytes = memory_.get_allocated_bytes();
