@@ -8,10 +8,10 @@
 #include <limits>
 #include <vector>
 
+#include "base/constant_dim.h"
 #include "base/error.h"
 #include "base/simd.h"
 #include "base/value_check.h"
-#include "rows/constant_dim.h"
 
 namespace chainps {
 namespace {

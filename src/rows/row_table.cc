@@ -8,8 +8,8 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/constant_dim.h"
 #include "base/test_hooks.h"
-#include "rows/constant_dim.h"
 #include "rows/optimizer_step.h"
 #include "rows/row_lookup.h"
 

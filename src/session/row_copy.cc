@@ -2,9 +2,11 @@
 
 #include <array>
 #include <cstring>
+#include <functional>
 #include <type_traits>
 
 #include "base/check.h"
+#include "base/constant_dim.h"
 #include "base/hash.h"
 
 namespace chainps {
@@ -46,8 +48,9 @@ void convert_row(const Input* __restrict input, size_t count, Output* __restrict
 }
 
 /// Calls `visitor` with each element of `occurrences` and its row of `matrix`. Those rows are far apart.
-template <class Occurrence, class Value, class Visitor>
-void visit_matrix_rows(std::span<const Occurrence> occurrences, size_t dim, std::span<Value> matrix,
+/// With a constant `dim`, the last row must be complete.
+template <class Occurrence, class Dim, class Value, class Visitor>
+void visit_matrix_rows(std::span<const Occurrence> occurrences, Dim dim, std::span<Value> matrix,
                        const Visitor& visitor) {
   const size_t prefetched_bytes = std::min(dim * sizeof(Value), kMaxPrefetchedRowBytes);
   const auto prefetch_row = [&](size_t index) {
@@ -60,8 +63,20 @@ void visit_matrix_rows(std::span<const Occurrence> occurrences, size_t dim, std:
   for (size_t index = 0; index < occurrences.size(); ++index) {
     if (index + kRowPrefetchDistance < occurrences.size()) prefetch_row(index + kRowPrefetchDistance);
     const size_t offset = occurrences[index].id_index * dim;
-    visitor(occurrences[index], matrix.subspan(offset, std::min(dim, matrix.size() - offset)));
+    const size_t value_count =
+        std::is_same_v<Dim, size_t> ? std::min<size_t>(dim, matrix.size() - offset) : size_t{dim};
+    visitor(occurrences[index], matrix.subspan(offset, value_count));
   }
+}
+
+/// Calls `kernel(dim)`, vectorized. Only the usual types get a constant `dim`, since each adds many variants to
+/// compile.
+template <class Input, class Output, class Kernel>
+void run_row_kernel(size_t dim, size_t matrix_size, const Kernel& kernel) {
+  if constexpr (std::is_same_v<Input, float> && std::is_same_v<Output, float>) {
+    if (dim > 0 && matrix_size % dim == 0) return run_with_constant_dim(dim, std::cref(kernel));
+  }
+  run_vectorized([&] { kernel(dim); });
 }
 
 }  // namespace
@@ -70,41 +85,43 @@ template <class Input, class Output>
 uint64_t gather_rows(const RowSlice& slice, size_t dim, std::span<const Input> matrix, bool sums_duplicates,
                      Output* output) {
   CHAINPS_CHECK((std::is_same_v<Output, float> || slice.duplicates.empty()));
-  return run_vectorized([=] {
+  uint64_t result = 0;
+  run_row_kernel<Input, Output>(dim, matrix.size(), [&](auto row_dim) {
     uint64_t hash = 0;
     const auto hash_occurrence = [&](const CallRow& row, uint32_t id_index, std::span<const Input> values) {
       const uint64_t position = uint64_t{row.part_index} << 32 | id_index;
       hash += mix_bits(hash_row(mix_bits(position) + row.id * kHashKeys[0], std::as_bytes(values)) ^ row.id);
     };
     Output* next = output;
-    visit_matrix_rows(slice.rows, dim, matrix, [&](const CallRow& row, std::span<const Input> values) {
+    visit_matrix_rows(slice.rows, row_dim, matrix, [&](const CallRow& row, std::span<const Input> values) {
       hash_occurrence(row, row.id_index, values);
       convert_row(values.data(), values.size(), next);
-      if (values.size() < dim) [[unlikely]]
-        std::fill(next + values.size(), next + dim, Output{});
-      next += dim;
+      if (values.size() < row_dim) [[unlikely]]
+        std::fill(next + values.size(), next + row_dim, Output{});
+      next += row_dim;
     });
     if constexpr (std::is_same_v<Output, float>) {
-      visit_matrix_rows(slice.duplicates, dim, matrix, [&](const DuplicateId& id, std::span<const Input> values) {
+      visit_matrix_rows(slice.duplicates, row_dim, matrix, [&](const DuplicateId& id, std::span<const Input> values) {
         hash_occurrence(slice.rows[slice.find_row(id)], id.id_index, values);
-        float* __restrict const sum = output + slice.find_row(id) * dim;
+        float* __restrict const sum = output + slice.find_row(id) * row_dim;
         if (!sums_duplicates) return convert_row(values.data(), values.size(), sum);
         for (size_t index = 0; index < values.size(); ++index) sum[index] += convert_value<float>(values[index]);
       });
     }
-    return hash;
+    result = hash;
   });
+  return result;
 }
 
 template <class Input, class Output>
 void scatter_rows(const RowSlice& slice, size_t dim, const Input* input, std::span<Output> matrix) {
-  run_vectorized([=] {
+  run_row_kernel<Input, Output>(dim, matrix.size(), [&](auto row_dim) {
     const Input* next = input;
-    visit_matrix_rows(slice.rows, dim, matrix, [&](const CallRow&, std::span<Output> values) {
-      convert_row(std::exchange(next, next + dim), values.size(), values.data());
+    visit_matrix_rows(slice.rows, row_dim, matrix, [&](const CallRow&, std::span<Output> values) {
+      convert_row(std::exchange(next, next + row_dim), values.size(), values.data());
     });
-    visit_matrix_rows(slice.duplicates, dim, matrix, [&](const DuplicateId& id, std::span<Output> values) {
-      convert_row(input + slice.find_row(id) * dim, values.size(), values.data());
+    visit_matrix_rows(slice.duplicates, row_dim, matrix, [&](const DuplicateId& id, std::span<Output> values) {
+      convert_row(input + slice.find_row(id) * row_dim, values.size(), values.data());
     });
   });
 }

@@ -84,12 +84,16 @@ std::vector<uint32_t> sort_by_range(const RangeIndex& ranges, std::span<const Ro
 class DuplicateFinder {
  public:
   /// Moves the first occurrence of each id to the front of `rows`, and lists the others in `duplicates`.
-  RowSlice separate_duplicates(const Arc& arc, std::span<CallRow> rows, std::span<DuplicateId> duplicates) {
+  /// `part_ends` has room for one element per row.
+  RowSlice separate_duplicates(const Arc& arc, std::span<CallRow> rows, std::span<DuplicateId> duplicates,
+                               uint32_t* part_ends) {
     slots_.assign(std::bit_ceil(4 * rows.size()), kEmptySlot);
     unsorted_.clear();
     const size_t slot_mask = slots_.size() - 1;
     uint32_t row_count = 0;
-    for (const CallRow row : rows) {
+    uint32_t* part_end = part_ends;
+    for (uint32_t part_index = rows.front().part_index; const CallRow row : rows) {
+      part_end += std::exchange(part_index, row.part_index) != row.part_index ? 1 : 0;
       size_t slot = (mix_bits(row.id) + row.part_index * size_t{0x9e3779b1}) & slot_mask;
       while (slots_[slot] != kEmptySlot &&
              (rows[slots_[slot]].id != row.id || rows[slots_[slot]].part_index != row.part_index))
@@ -99,9 +103,10 @@ class DuplicateFinder {
       } else {
         unsorted_.push_back({slots_[slot], row.id_index});
       }
+      *part_end = row_count;
     }
     if (!unsorted_.empty()) sort_duplicates(row_count, duplicates);
-    return {arc, rows.first(row_count), duplicates.first(unsorted_.size())};
+    return {arc, rows.first(row_count), duplicates.first(unsorted_.size()), 0, part_ends};
   }
 
  private:
@@ -128,6 +133,7 @@ RowPartition::RowPartition(const RangeIndex& ranges, std::span<const Part> parts
   }
   const std::span rows = allocate_array<CallRow>(rows_, id_count);
   const std::span duplicates = allocate_array<DuplicateId>(duplicates_, id_count);
+  const std::span part_ends = allocate_array<uint32_t>(part_ends_, id_count);
   const size_t task_count =
       pool != nullptr ? std::clamp<size_t>(id_count / kMinIdsPerTask, 1, kMaxPartitionTaskCount) : 1;
   const std::vector<uint32_t> starts = sort_by_range(ranges, parts, rows, pool, task_count);
@@ -142,7 +148,8 @@ RowPartition::RowPartition(const RangeIndex& ranges, std::span<const Part> parts
     for (size_t index = task; index < ranges_.size(); index += task_count) {
       RowSlice& range = ranges_[index];
       const size_t start = range.rows.data() - rows.data();
-      range = finder.separate_duplicates(range.arc, rows.subspan(start, range.rows.size()), duplicates.subspan(start));
+      range = finder.separate_duplicates(range.arc, rows.subspan(start, range.rows.size()), duplicates.subspan(start),
+                                         &part_ends[start]);
     }
   });
   for (const RowSlice& range : ranges_) row_count_ += range.rows.size();

@@ -39,24 +39,34 @@ struct RowSlice {
   std::span<const CallRow> rows;
   std::span<const DuplicateId> duplicates;  // Of `rows`, ordered by row_index and then by id_index.
   uint32_t first_row_index = 0;             // Among the rows of the range.
+  /// The row indexes in the range at which the part of rows.front() and each later one end. A call with many tables
+  /// and ranges has short sections, and binary searches for their ends took a third of its time.
+  const uint32_t* part_ends = nullptr;
 
   /// Removes the first `row_count` rows, and returns them.
   RowSlice take_rows(size_t row_count) {
     const auto end_row_index = static_cast<uint32_t>(first_row_index + row_count);
     const size_t duplicate_count =
-        std::ranges::lower_bound(duplicates, end_row_index, {}, &DuplicateId::row_index) - duplicates.begin();
-    return {arc, std::exchange(rows, rows.subspan(row_count)).first(row_count),
-            std::exchange(duplicates, duplicates.subspan(duplicate_count)).first(duplicate_count),
-            std::exchange(first_row_index, end_row_index)};
+        row_count == rows.size() ? duplicates.size() : count_duplicates_before(end_row_index);
+    const RowSlice prefix{arc, std::exchange(rows, rows.subspan(row_count)).first(row_count),
+                          std::exchange(duplicates, duplicates.subspan(duplicate_count)).first(duplicate_count),
+                          std::exchange(first_row_index, end_row_index), part_ends};
+    while (!rows.empty() && *part_ends <= end_row_index) ++part_ends;
+    return prefix;
   }
   /// The same for the rows of the first part.
-  RowSlice take_part() {
-    if (rows.back().part_index == get_part_index()) return take_rows(rows.size());
-    return take_rows(std::ranges::upper_bound(rows, get_part_index(), {}, &CallRow::part_index) - rows.begin());
-  }
+  RowSlice take_part() { return take_rows(std::min<size_t>(*part_ends - first_row_index, rows.size())); }
   [[nodiscard]] uint32_t get_part_index() const { return rows.front().part_index; }
   /// Returns the index in `rows`.
   [[nodiscard]] size_t find_row(const DuplicateId& duplicate) const { return duplicate.row_index - first_row_index; }
+  [[nodiscard]] size_t count_duplicates_before(uint32_t row_index) const {
+    if (duplicates.empty()) return 0;
+    size_t index = 0;
+    for (size_t count = duplicates.size(); count > 1; count -= count / 2) {  // Branches would be mispredicted.
+      index += duplicates[index + count / 2].row_index < row_index ? count / 2 : 0;
+    }
+    return index + (duplicates[index].row_index < row_index ? 1 : 0);
+  }
 };
 
 /// The distinct rows of one call, grouped by range. Its slices stay valid when it is moved.
@@ -76,7 +86,7 @@ class RowPartition {
   [[nodiscard]] size_t get_row_count() const { return row_count_; }
   [[nodiscard]] Part& get_part(size_t part_index) { return parts_[part_index]; }
   [[nodiscard]] const Part& get_part(size_t part_index) const { return parts_[part_index]; }
-  [[nodiscard]] size_t get_allocated_bytes() const { return rows_.size() + duplicates_.size(); }
+  [[nodiscard]] size_t get_allocated_bytes() const { return rows_.size() + duplicates_.size() + part_ends_.size(); }
 
   /// Removes the longest prefix of `slice` that fits `request_bytes` with its headers, but at least one row.
   [[nodiscard]] RowSlice take_request(RowSlice& slice, size_t request_bytes) const;
@@ -87,6 +97,7 @@ class RowPartition {
   std::vector<Part> parts_;  // Without ids.
   Buffer rows_;              // Each range has one CallRow per occurrence, of which its distinct rows are a prefix.
   Buffer duplicates_;        // One DuplicateId per element of rows_, of which each range likewise uses a prefix.
+  Buffer part_ends_;         // Likewise for RowSlice::part_ends.
   std::vector<RowSlice> ranges_;
   size_t row_count_ = 0;
 };

@@ -10,12 +10,14 @@
 namespace chainps {
 namespace {
 
-/// Bounds the cost of a push's gradient norms per table. At least one row is read.
+/// These bound the cost of a push's gradient norms per table. At least one row is read.
 constexpr size_t kSampledValueCount = 1024;
+constexpr size_t kSampledRowCount = 16;
 
 template <class Value>
 Mean sample_squared_norms(std::span<const Value> values, size_t dim) {
-  const size_t stride = dim * std::max<size_t>(1, values.size() / std::max(dim, kSampledValueCount));
+  const size_t sampled_count = std::clamp(kSampledValueCount, dim, kSampledRowCount * dim);
+  const size_t stride = dim * std::max<size_t>(1, values.size() / sampled_count);
   Mean squared_norm;
   for (size_t offset = 0; offset < values.size(); offset += stride)
     squared_norm += {sum_squares(values.subspan(offset, std::min(dim, values.size() - offset))), 1};

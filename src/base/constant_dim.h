@@ -13,6 +13,12 @@ template <class Kernel>
 void run_with_constant_dim(size_t dim, Kernel kernel) {
   const auto run_kernel = [&](auto value) { run_vectorized([=] { kernel(value); }); };
   switch (dim) {
+    case 1:
+      return run_kernel(std::integral_constant<size_t, 1>{});
+    case 4:
+      return run_kernel(std::integral_constant<size_t, 4>{});
+    case 8:
+      return run_kernel(std::integral_constant<size_t, 8>{});
     case 16:
       return run_kernel(std::integral_constant<size_t, 16>{});
     case 32:
