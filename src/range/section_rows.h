@@ -44,7 +44,7 @@ void for_each_section_slice(const TableSet& tables, const Buffer& request, bool 
     // A condition must see the rows that earlier sections create.
     if (is_conditional(header.kind)) visit_batch();
     const size_t accessed_bytes =
-        header.kind == SectionKind::kRead ? kRecordHeaderBytes + header.dim * sizeof(float) : table->get_record_bytes();
+        header.kind == SectionKind::kRead ? kRecordHeaderBytes + header.dim * sizeof(float) : SIZE_MAX;
     const auto stride = static_cast<uint32_t>(header.get_row_value_bytes());
     for (size_t first_row = 0; first_row < section.ids.size();) {
       const auto ids =

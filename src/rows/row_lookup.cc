@@ -18,6 +18,8 @@ constexpr size_t kMaxPrefetchBytes = 1024;
 constexpr size_t kSliceBytes = 8 * kKiB;
 /// In such a batch, each further round of probes has too few misses to hide their latency, so they start earlier.
 constexpr size_t kMaxShortBatchSize = 128;
+/// The first line of each record of such runs is loaded at once. For longer runs that is slower.
+constexpr size_t kMaxShortRunSize = 8;
 
 /// Is prefetched in place of a missing record, and so stays in the cache.
 alignas(kCacheLineBytes) std::array<std::byte, kMaxPrefetchBytes> placeholder_record;
@@ -30,19 +32,26 @@ void RowLookup::add_run(const RowTable& table, std::span<const uint64_t> ids, si
   prefetch_bytes(ids.data(), ids.size_bytes());
   // The first values load while the buckets do, which matters if the batch is short.
   if (count_ == 0 && values.stride > 0) prefetch_bytes(values.data, std::min(ids.size() * values.stride, kSliceBytes));
-  const auto record_bytes = static_cast<uint32_t>(std::min(accessed_bytes, kMaxPrefetchBytes));
   const uint32_t value_bytes = values.stride <= kMaxPrefetchBytes ? values.stride : 0;
-  const size_t slice_row_count =
-      std::min(kSliceBytes >> (std::bit_width(record_bytes + value_bytes) - 1), kMaxSliceRowCount);
-  prefetch_runs_[run_count_] = {values.data, static_cast<uint32_t>(ids.size()), values.stride, record_bytes,
-                                value_bytes};
-  runs_[run_count_++] = {&table, ids.data(), ids.size(), count_, slice_row_count, table.rows_.get_layout_version()};
+  prefetch_runs_[run_count_] = {values.data, static_cast<uint32_t>(ids.size()), values.stride,
+                                static_cast<uint32_t>(std::min(accessed_bytes, kMaxPrefetchBytes)), value_bytes};
+  runs_[run_count_++] = {&table, ids.data(), ids.size(), count_};
   count_ += ids.size();
 }
 
 void RowLookup::find_home_buckets() {
   const std::span runs(runs_.data(), run_count_);
-  for (const Run& run : runs) run.table->rows_.prefetch_directory(run.ids[0]);
+  // add_run() has only prefetched the tables, because reading one there would wait for it.
+  for (size_t run_index = 0; run_index < runs.size(); ++run_index) {
+    Run& run = runs[run_index];
+    RowPrefetcher::Run& prefetched = prefetch_runs_[run_index];
+    const RowStore& rows = run.table->rows_;
+    rows.prefetch_directory(run.ids[0]);
+    prefetched.record_bytes = static_cast<uint32_t>(std::min<size_t>(prefetched.record_bytes, rows.get_record_bytes()));
+    run.slice_row_count = std::min(
+        kSliceBytes >> (std::bit_width(prefetched.record_bytes + prefetched.value_bytes) - 1), kMaxSliceRowCount);
+    run.layout_version = rows.get_layout_version();
+  }
   for (const Run run : runs) {
     const RowStore& rows = run.table->rows_;
     for (size_t index = 0; index < run.id_count; ++index) {
@@ -77,12 +86,17 @@ void RowLookup::find_candidates(RowPrefetcher& prefetcher) {
   std::array<Probe, kCapacity> pending;
   size_t pending_count = 0;
   const size_t initial_prefetch_count = 2 * runs_[0].slice_row_count;
+  const bool has_short_runs = count_ <= kMaxShortRunSize * run_count_;
   for (size_t run_index = 0; run_index < run_count_; ++run_index) {
     const Run& run = runs_[run_index];
     for (size_t index = run.offset, end = run.offset + run.id_count; index < end; ++index) {
       pending[pending_count] = {static_cast<uint16_t>(index), static_cast<uint16_t>(run_index)};
       pending_count += match_bucket(index) ? 1 : 0;
-      if (index < initial_prefetch_count) prefetcher.prefetch_next_row();
+      if (index < initial_prefetch_count) {
+        prefetcher.prefetch_next_row();
+      } else if (has_short_runs) {
+        __builtin_prefetch(candidates_[index]);
+      }
     }
   }
 
@@ -105,8 +119,8 @@ void RowLookup::find_candidates(RowPrefetcher& prefetcher) {
   }
 }
 
-FoundRows RowLookup::confirm_slice(const Run& run, size_t first_index, RowPrefetcher& prefetcher) {
-  const std::span ids(run.ids + first_index, std::min(run.slice_row_count, run.id_count - first_index));
+void RowLookup::confirm_slice(const Run& run, size_t first_index, size_t id_count, RowPrefetcher& prefetcher) {
+  const std::span ids(run.ids + first_index, id_count);
   const size_t offset = run.offset + first_index;
   // Not every visitor advances the prefetcher.
   const size_t min_prefetched_count = std::min(count_, offset + ids.size() + run.slice_row_count);
@@ -126,7 +140,6 @@ FoundRows RowLookup::confirm_slice(const Run& run, size_t first_index, RowPrefet
       rows_[index] = table.find_row(ids[index]);
     }
   }
-  return {ids, {rows_.data(), ids.size()}, &prefetcher};
 }
 
 }  // namespace chainps

@@ -30,7 +30,7 @@ class RowLookup {
   static constexpr size_t kMaxSliceRowCount = RowStore::kMaxBatchSize;
 
   [[nodiscard]] size_t get_free_count() const { return run_count_ < kMaxRunCount ? kCapacity - count_ : 0; }
-  /// Adds a run of 1 to get_free_count() ids. The caller will access the first `accessed_bytes` of each record.
+  /// Adds a run of 1 to get_free_count() ids. The caller will access at most the first `accessed_bytes` of each record.
   void add_run(const RowTable& table, std::span<const uint64_t> ids, size_t accessed_bytes, RowValues values = {});
 
   /// Calls `visitor(run_index, first_index, found)` with consecutive slices of each run, and empties the batch.
@@ -41,9 +41,12 @@ class RowLookup {
     RowPrefetcher prefetcher({prefetch_runs_.data(), run_count_}, candidates_.data());
     find_candidates(prefetcher);
     for (size_t run_index = 0; run_index < run_count_; ++run_index) {
-      for (size_t first_index = 0; first_index < runs_[run_index].id_count;) {
-        const FoundRows found = confirm_slice(runs_[run_index], first_index, prefetcher);
-        visitor(run_index, std::exchange(first_index, first_index + found.ids.size()), found);
+      const Run& run = runs_[run_index];
+      for (size_t first_index = 0; first_index < run.id_count; first_index += run.slice_row_count) {
+        const size_t id_count = std::min(run.slice_row_count, run.id_count - first_index);
+        confirm_slice(run, first_index, id_count, prefetcher);
+        visitor(run_index, first_index,
+                FoundRows{{run.ids + first_index, id_count}, {rows_.data(), id_count}, &prefetcher});
       }
     }
     count_ = run_count_ = 0;
@@ -67,7 +70,8 @@ class RowLookup {
   /// Sets the candidate of `index` from its current bucket, and returns whether the next bucket must be probed.
   bool match_bucket(size_t index);
   void find_candidates(RowPrefetcher& prefetcher);
-  FoundRows confirm_slice(const Run& run, size_t first_index, RowPrefetcher& prefetcher);
+  /// Sets the first `id_count` elements of rows_.
+  void confirm_slice(const Run& run, size_t first_index, size_t id_count, RowPrefetcher& prefetcher);
 
   size_t count_ = 0;
   size_t run_count_ = 0;

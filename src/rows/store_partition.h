@@ -35,7 +35,7 @@ class alignas(kCacheLineBytes) StorePartition {
       : index_(memory), records_(record_bytes, memory), get_position_(table) {}
 
   /// Each growth of an index reads all ids, which are then a cache miss each. Doubling it needs fewer of those reads,
-  /// for at most 2% more memory. See journal/row-creation.md.
+  /// for 2 bytes more per row. See journal/row-creation.md.
   static constexpr bool doubles_index(size_t record_bytes) { return record_bytes >= kCacheLineBytes; }
 
   [[nodiscard]] size_t get_row_count() const { return records_.get_row_count(); }
