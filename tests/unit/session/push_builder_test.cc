@@ -65,6 +65,40 @@ TEST_F(PushBuilderTest, MergesManyDuplicates) {
   EXPECT_THAT(rows, testing::Each(Pair(testing::_, ElementsAre(5, 5))));
 }
 
+TEST_F(PushBuilderTest, KeepsTheRowsOfManyTablesApartInRequestsOfAnySize) {
+  constexpr std::array<uint32_t, 10> kDims{1, 2, 4, 8, 16, 17, 32, 64, 128, 4};
+  std::array<TableRecord, kDims.size()> tables;
+  std::array<std::vector<uint64_t>, kDims.size()> ids;
+  std::array<std::vector<float>, kDims.size()> values;
+  std::vector<PushPart> parts;
+  using Rows = std::map<std::pair<TableId, uint64_t>, std::vector<float>>;
+  Rows expected;
+  uint64_t counter = 0;
+  for (uint32_t index = 0; index < kDims.size(); ++index) {
+    tables[index] = {TableId{index + 1}, {.name = "item", .dim = kDims[index]}};
+    ids[index].resize(index % 3 == 0 ? index : 200);  // Some tables have no row in some ranges.
+    for (uint64_t& id : ids[index]) {
+      id = mix_bits(++counter) % 100;
+      std::vector<float>& row = expected[{tables[index].id, id}];
+      row.resize(kDims[index]);
+      for (float& sum : row) sum += values[index].emplace_back(static_cast<float>(++counter));
+    }
+    parts.push_back({&tables[index], ids[index], values[index]});
+  }
+  for (const size_t request_bytes : {size_t{1}, size_t{700}, size_t{5000}, kRowRequestBytes}) {
+    Rows rows;
+    for (const Buffer& request : build_push(ranges_, parts, {.request_bytes = request_bytes})) {
+      for_each_section(request, [&](const Section& section) {
+        for (auto value = section.values.begin(); const uint64_t id : section.ids) {
+          EXPECT_TRUE(rows.try_emplace({section.header.table, id}, value, value + section.header.dim).second);
+          value += section.header.dim;
+        }
+      });
+    }
+    EXPECT_EQ(rows, expected) << request_bytes;
+  }
+}
+
 TEST_F(PushBuilderTest, AssignsTheLastDuplicate) {
   EXPECT_THAT(build_rows({5, 5}, {1, 2, 3, 4}, SectionKind::kAssign), ElementsAre(Pair(5, ElementsAre(3, 4))));
 }
