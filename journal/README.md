@@ -23,6 +23,7 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [Row store](row-store.md)
 - [Rows in partitions, with deletion and expiry](row-partitions.md)
 - [Repairs and row creation in the partitioned row store](slower-repairs.md)
+- [Row creation, exports and short sections](row-creation.md)
 - [Checking churn](churn.md)
 - [The memory limit](memory-limit.md)
 - [Assigning a row under FTRL](ftrl-warm-start.md)
@@ -87,6 +88,7 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [A worker's wake-ups](worker-wakeups.md)
 - [The server's path of a step](step-path.md)
 - [Large calls: threads, one pass, and bfloat16 arrays](large-calls.md)
+- [Small calls in the client](small-calls.md)
 - [Large requests on the server](large-requests.md)
 - [A window of pending steps](pending-steps.md)
 - [Workloads that nobody had tuned for](untuned-workloads.md)
