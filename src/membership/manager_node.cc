@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "membership/decision/move_budget.h"
 #include "membership/decision/server_actions.h"
+#include "membership/decision/voters.h"
 #include "membership/prefault_hints.h"
 #include "membership/status/cluster_status.h"
 #include "membership/store/stored_record.h"
@@ -429,10 +430,15 @@ void ManagerNode::reconfigure_cluster() {
   // Another failure may be the cause of a stall.
   if (observations.failures.empty() && detector_.is_witness(transport_.get_time()))
     observations.failures = progress_.list_failures();
+  observations.voter_change =
+      assess_voter_change(get_map(), detector_.get_servers(), settings_.failure_timeout, transport_.get_time());
   if (observations == settled_observations_) return;
   if (transport_.get_time() - map_time_ < get_map_interval(get_map()) && can_defer_decision(get_map(), observations))
     return;
-  if (auto decision = decide_map(get_map(), observations, settings_)) {
+  std::optional<MapDecision> decision = decide_map(get_map(), observations, settings_);
+  if (!decision) decision = MapDecision{get_map()};
+  update_voters(get_map(), observations, decision->map);
+  if (decision->map != get_map()) {
     publisher_.propose_map(std::move(*decision));
   } else {
     settled_observations_ = std::move(observations);

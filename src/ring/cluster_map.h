@@ -115,8 +115,11 @@ struct ServerRecord {
   std::string failure_reason;       // For operators: why it is not available.
   /// Only with kCrashed: no manager heard it just before it ended, so it may have stopped and saved its data.
   bool may_have_stopped = false;
+  // These differ while the voters change. See membership/decision/voters.h.
+  bool is_voter = false;
+  bool is_next_voter = false;
 
-  static constexpr std::array kEarlierFieldCounts = {3, 3};
+  static constexpr std::array kEarlierFieldCounts = {3, 3, 5};
 
   [[nodiscard]] bool is_available() const { return chainps::is_available(state); }
   /// False if an operator has removed the server, or if it is presumed to have crashed without leaving files.

@@ -72,9 +72,14 @@ class Deployment(Cluster):
 
     def check_crash_is_repaired(self):
         # After a restart of etcd, a crash is repaired only once the servers have confirmed the map.
-        version = self.wait_for_status(lambda status: status["healthy"] and not status["etcd_error"])["map_version"]
-        self.servers.pop().kill()
-        self.wait_for_status(lambda status: status["healthy"] and status["map_version"] > version)
+        self.wait_for_status(lambda status: status["healthy"] and not status["etcd_error"])
+        process = self.servers.pop()
+        process.kill()
+
+        def has_failed(server):
+            return server["pid"] == process.pid and server["state"] in ("evicted", "crashed")
+
+        self.wait_for_status(lambda status: status["healthy"] and any(map(has_failed, status["servers"])))
         self.run_bench(duration_s=0.5)
 
 

@@ -297,7 +297,6 @@ def test_server_that_crashes_during_a_partition_of_the_managers_is_replaced(name
     assert run_trainer(cluster, 5) == 10
 
 
-@pytest.mark.xfail(reason="with one endpoint, the managers observe only one member", raises=chainps.Error)
 def test_server_is_replaced_after_an_election_in_an_etcd_with_one_name(namespace_cluster):
     cluster = namespace_cluster
     hosts = [cluster.network.add_host(f"etcd-{index}") for index in range(3)]
@@ -309,12 +308,12 @@ def test_server_is_replaced_after_an_election_in_an_etcd_with_one_name(namespace
         host.start_process("etcd", *(f"--{key}={value}" for key, value in options.items()), log_name=host.name)
     leader = wait_until(lambda: next(filter(is_etcd_leader, hosts), None))
     cluster.network.name_server.records["etcd"] = [leader.address]
-    cluster.configure_nodes("--etcd", "http://etcd:2379", spares=1)
+    cluster.configure_nodes("--etcd", "http://etcd:2379", servers=6, thread_count=1)
     cluster.start_nodes(*cluster.node_commands)
     cluster.wait_for_status(lambda status: status["healthy"])
     cluster.network.name_server.records["etcd"] = [host.address for host in hosts]
     cluster.network.power_off_hosts(leader.name, "server-0")
-    assert run_trainer(cluster, 5, timeout=15) == 5
+    assert run_trainer(cluster, 5, timeout=60) == 5
 
 
 @contextlib.contextmanager

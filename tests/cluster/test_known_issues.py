@@ -115,15 +115,14 @@ def test_status_names_the_stopped_members_of_a_range(namespace_cluster):
     assert all(name in status["ranges"][0]["stall_reason"] for name in names)
 
 
-@pytest.mark.xfail(reason="every server must confirm the map after a restart of etcd", raises=chainps.TimeoutError)
 def test_server_that_crashes_together_with_all_managers_is_replaced(namespace_cluster):
     cluster = namespace_cluster
-    cluster.start(servers=4, ranges=4, thread_count=1)
+    cluster.start(servers=6, ranges=4, thread_count=1)  # Four voters remain if a busy machine causes evictions.
     with chainps.connect(cluster.file) as client:
         assign_rows(client.create_table("item", DIM), 100)
     member = cluster.get_chain()[0]
     cluster.kill_nodes(*cluster.managers)
     cluster.kill_nodes(member)
     cluster.start_nodes(*cluster.managers)
-    with chainps.connect(cluster.file, timeout=20) as client:
+    with chainps.connect(cluster.file, timeout=TIMEOUT_S) as client:
         assert (client.get_table("item").pull(np.arange(100)) == 1).all()

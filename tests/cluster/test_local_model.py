@@ -376,11 +376,11 @@ def test_local_cluster_restarts_an_etcd_member_that_has_ended(cluster):
     assert not list_pids(cluster.data_directory)
 
 
-def test_down_saves_after_a_restart_of_etcd_while_a_server_is_down(cluster):
+def test_down_saves_after_a_restart_of_etcd_while_two_servers_are_down(cluster):
     cluster.start(servers=4)
     push_row(cluster)
     cluster.control_nodes("kill", "etcd-0", "etcd-1", "etcd-2")
-    cluster.control_nodes("kill", "server-0")
+    cluster.control_nodes("kill", "server-0", "server-1")  # The recovery of the map may omit one server.
     cluster.control_nodes("restart", "etcd-0", "etcd-1", "etcd-2")
     cluster.wait_for_status(lambda status: "server-0" in (status["etcd_error"] or ""))
     cluster.stop()

@@ -155,7 +155,8 @@ void prune_servers(ClusterMap& map) {
   for (auto record = map.servers.end(); record != map.servers.begin();) {
     --record;
     const bool has_restarted = !newer_names.insert(record->info.name).second;
-    if (record->is_available() || referenced.contains(record->info.id)) continue;
+    if (record->is_available() || record->is_voter || record->is_next_voter || referenced.contains(record->info.id))
+      continue;
     if (!has_restarted && ++retained_count <= kMaxRetainedDeadServers) continue;
     // The process may be alive, and would register again.
     if (record->state == ServerState::kRemoved) map.removed_servers.push_back(record->info.id);

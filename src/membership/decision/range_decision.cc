@@ -8,6 +8,7 @@
 #include "membership/decision/crash_count.h"
 #include "membership/decision/joiner_choice.h"
 #include "membership/decision/rebuild_decision.h"
+#include "membership/decision/voters.h"
 
 namespace chainps {
 namespace {
@@ -33,6 +34,7 @@ class RangePlanner {
     const bool has_members = !survivors.members.empty();
     auto change = has_members ? plan_serving_epoch(std::move(survivors)) : plan_rebuild_epoch();
     if (!has_members && !change) change = plan_isolated_epoch();
+    if (change && !has_enough_voters(map_, current_, change->range)) change.reset();
     RangeDecision decision = change.value_or(RangeDecision{current_});
     if (change) {
       ++decision.range.epoch;

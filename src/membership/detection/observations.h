@@ -54,6 +54,9 @@ struct MergeReports {
   bool operator==(const MergeReports&) const = default;
 };
 
+/// See membership/decision/voters.h.
+enum class VoterChange : uint8_t { kNone, kAwaited, kConfirmed };
+
 /// What one manager has observed and the map does not reflect yet. Constant in a stable cluster.
 struct Observations {
   std::vector<ServerFailure> failures;
@@ -78,6 +81,7 @@ struct Observations {
   std::set<ServerId>
       silent_servers;  // Only with `failures`. They may have failed too, so they are the last substitutes.
   MergeReports merge_reports;
+  VoterChange voter_change = VoterChange::kNone;
 
   bool operator==(const Observations&) const = default;
 };

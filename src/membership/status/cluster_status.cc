@@ -3,6 +3,7 @@
 #include "base/containers.h"
 #include "base/log.h"
 #include "membership/decision/rebuild_decision.h"
+#include "membership/decision/voters.h"
 #include "membership/detection/reachability.h"
 
 namespace chainps {
@@ -200,10 +201,16 @@ StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& server
       server.fault = describe_connection_fault(map, servers, admission, view, settings.failure_timeout, now);
   }
   const StoredReplicas stored_replicas = collect_stored_replicas(servers);
+  const std::vector<ServerId> awaited_voters = list_awaited_voters(map, servers, settings.failure_timeout, now);
   for (RangeConfig& range : response.map.ranges) {
     // The map keeps a loss until returned files have been read. An operator who is told of it would discard them.
     if (std::exchange(range.is_lost, false)) range.is_lost = !may_be_recovered(map, range, stored_replicas);
     std::string reason = describe_stall(map, range, servers, stored_replicas, settings.failure_timeout, now);
+    const bool has_member = std::ranges::any_of(range.members, std::bind_front(&ClusterMap::is_available, &map));
+    if (!reason.empty() && !awaited_voters.empty() && (has_member || is_rebuild_running(map, range))) {
+      reason = "all servers but one have failed at once; start another on its data directory. If they are gone: " +
+               format_removal_command(awaited_voters);
+    }
     if (reason.empty()) reason = progress.describe_stall(range);
     if (!reason.empty() || !map.is_stable(range)) response.is_healthy = false;
     if (!reason.empty()) response.stalled_ranges.push_back({range.id, std::move(reason)});

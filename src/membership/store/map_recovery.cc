@@ -5,6 +5,7 @@
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/test_hooks.h"
+#include "membership/decision/voters.h"
 #include "membership/status/cluster_status.h"
 #include "ring/restart.h"
 
@@ -195,6 +196,9 @@ RecoveryProgress assess_recovery(const ClusterMap& map, const MapFence& fence, R
   } else if (relies_on_files && !is_complete_stop) {
     add_witnesses_for_old_directories(map, witnesses);
   }
+  std::set<ServerId> confirmer_ids;
+  for (const auto& [id, info] : confirmers) confirmer_ids.insert(id);
+  const bool has_quorum_of_voters = !is_recovered && has_voter_quorum(map, witnesses, confirmer_ids);
   const bool has_confirmed_witness = std::erase_if(witnesses, is_confirmed) > 0;
   // A delayed heartbeat may have registered a server of a replaced cluster. A thread that has adopted such a
   // map has had none of this cluster, and never adopts one.
@@ -219,16 +223,17 @@ RecoveryProgress assess_recovery(const ClusterMap& map, const MapFence& fence, R
     progress.basis = RecoveryBasis::kLiveWitnesses;
   }
 
-  // Invariant: no silent server of a range is left out in step 2. It may have continued with servers that this map does
-  // not list, and a later recovery from the same map could hear only that server, and repeat this one's version.
+  // Invariant: only the voters let step 2 leave out a silent server of a range. It could otherwise have continued with
+  // servers that this map does not list, and a later recovery from the same map could hear only that server, and repeat
+  // this one's version. If it has followed a lost map, it refuses the recovered one, whose basis is kDirectories.
   // In step 4 one holder of the recovered map suffices, because any later recovery hears it.
   const auto is_empty = [&](ServerId witness) {
     return has_returned_without_data(map.find_server(witness)->info, servers);
   };
-  progress.has_quorum =
-      awaited.empty() || (cause == RecoveryCause::kRestart && !confirmers.empty() &&
-                          (progress.basis == RecoveryBasis::kLiveWitnesses || std::ranges::all_of(awaited, is_empty) ||
-                           (is_recovered && has_confirmed_witness && is_one_machine(map, awaited))));
+  progress.has_quorum = awaited.empty() || (cause == RecoveryCause::kRestart && !confirmers.empty() &&
+                                            (progress.basis == RecoveryBasis::kLiveWitnesses || has_quorum_of_voters ||
+                                             std::ranges::all_of(awaited, is_empty) ||
+                                             (is_recovered && has_confirmed_witness && is_one_machine(map, awaited))));
   return progress;
 }
 

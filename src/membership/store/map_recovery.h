@@ -22,8 +22,9 @@
 // member of a range confirms, or only with logs, that includes its former members and past joiners. It also includes a
 // former member whose eviction no member has adopted, because the store may have committed that eviction after its
 // rollback. After an orderly stop of all servers of the ranges, the other servers are no witnesses. After a mere
-// restart of the store, spares may be missing among them, or else machines that have returned empty.
-// journal/configuration-store.md explains why no smaller quorum suffices, and which rollbacks remain undetectable.
+// restart of the store, spares may be missing, or else machines that have returned empty, or else any one server (see
+// membership/decision/voters.h). journal/configuration-store.md explains why no smaller quorum suffices, and which
+// rollbacks remain undetectable.
 namespace chainps {
 
 /// Exceeds the number of consecutive maps that can be stored without any witness adopting one.

@@ -122,6 +122,25 @@ void accept_loss_of_erased_directories(Simulation& simulation) {
   }
 }
 
+/// If all voters but one are dead, the managers wait for proof of one end. This operator follows their advice.
+void replace_dead_voter(Simulation& simulation) {
+  Cluster& cluster = simulation.cluster;
+  const ClusterMap& map = cluster.get_map();
+  std::vector<ServerId> dead_voters;
+  for (const ServerRecord& record : map.servers) {
+    if (record.is_voter && !cluster.get_server(record.info.id).is_alive()) dead_voters.push_back(record.info.id);
+  }
+  const auto live_count = std::ranges::count_if(map.servers, &ServerRecord::is_voter) - std::ssize(dead_voters);
+  const SimulatedManager& manager = cluster.get_manager(0);
+  if (dead_voters.empty() || live_count >= 2 || !manager.is_alive()) return;
+  const auto is_advice = [](const StalledRange& stall) { return stall.reason.starts_with("all servers but one"); };
+  if (std::ranges::none_of(manager.node.get_status().stalled_ranges, is_advice)) return;
+  record_probe("dead_voter_replaced");
+  SimulatedServer& voter = cluster.get_server(simulation.scheduler.get_random().draw_element(dead_voters));
+  voter.get_host().process == nullptr ? void(cluster.restart_server(voter))
+                                      : request_server_action(simulation, ServerAction::kRemove, voter);
+}
+
 /// A server that has followed a lost map keeps its data until an operator chooses a branch. This one chooses the
 /// recovered map, so the checkers fail if the other has acknowledged anything.
 void erase_abandoned_servers(Simulation& simulation) {
@@ -185,6 +204,7 @@ void start_removing_dead_witnesses(Simulation& simulation) {
     remove_dead_witnesses(simulation);
     remove_erased_participants(simulation);
     erase_abandoned_servers(simulation);
+    replace_dead_voter(simulation);
     start_removing_dead_witnesses(simulation);
   });
 }

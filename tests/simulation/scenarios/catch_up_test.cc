@@ -6,7 +6,8 @@ namespace {
 
 SimulationOptions make_absence_options(ClusterOptions cluster) {
   cluster.range_count = 2;
-  return {.cluster = cluster, .workload = {.initial_row_count = 2000}};
+  // A replay log that outgrows the rows is dropped, so they must be far larger than the pushes of an absence.
+  return {.cluster = cluster, .workload = {.initial_row_count = 4000}};
 }
 
 uint64_t count_copied_row_bytes(Scenario& scenario) {

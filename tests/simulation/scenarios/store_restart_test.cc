@@ -97,6 +97,77 @@ TEST(StoreRestart, OneSilentMemberMayHaveContinuedWithServersThatTheOldMapDoesNo
   }
 }
 
+TEST(StoreRestart, NeedsNoOperatorIfOneOfFourOrMoreServersIsGone) {
+  for (const Durability durability : {Durability::kMemory, Durability::kDisk}) {
+    for (const uint32_t server_count : {4, 8}) {
+      SimulationOptions options = make_store_restart_options(server_count, durability);
+      options.cluster.range_count = server_count;
+      run_scenario(options, [](Scenario& scenario) {
+        scenario.cluster.get_store().restart_members();
+        scenario.cluster.restart_managers();
+        scenario.get_member(kHead).crash(CrashKind::kPowerLoss);
+        scenario.expect_progress(5s);
+        scenario.wait_for_repair();
+        EXPECT_EQ(scenario.cluster.get_map().recoveries.size(), 1);
+      });
+    }
+  }
+}
+
+/// Cuts off all servers but the head, and adds two with which it could continue. The managers then return to old
+/// images, and reach only the servers that were cut off.
+void cut_off_all_voters_but_one(Scenario& scenario) {
+  Cluster& cluster = scenario.cluster;
+  const VirtualStore::Records image = cluster.get_store().records;
+  const ClusterMap old_map = cluster.get_map();
+  SimulatedServer& head = scenario.get_member(kHead);
+  std::vector<RuleId> stale_isolations;
+  for (const SimulatedServer* server : cluster.list_live_servers()) {
+    if (server != &head) stale_isolations.push_back(scenario.isolate_process(*server, RuleEffect::kRefuse));
+  }
+  const std::array current_servers = {&head, &cluster.add_server(), &cluster.add_server()};
+  scenario.train_for(10s);
+  EXPECT_FALSE(has_later_epoch_served(cluster, old_map));
+
+  for (const SimulatedServer* server : current_servers) scenario.isolate_process(*server, RuleEffect::kRefuse);
+  revert_manager_disks(scenario, image);
+  for (const RuleId isolation : stale_isolations) scenario.network.remove_rule(isolation);
+  scenario.wait_until("the recovered map", [&] { return !cluster.get_map().recoveries.empty(); });
+  start_removing_dead_witnesses(scenario);  // The head has followed lost maps, so it refuses the recovered one.
+}
+
+TEST(StoreRestart, TheServerThatARecoveryOmitsHasServedNoLostEpoch) {
+  for (const Durability durability : {Durability::kMemory, Durability::kDisk})
+    run_scenario(make_store_restart_options(4, durability), cut_off_all_voters_but_one);
+}
+
+TEST(StoreRestart, WithoutTheVoterRuleThatServerWouldHaveContinued) {
+  set_seeded_bug("no_voter_rule");
+  Scenario scenario(make_store_restart_options(4, Durability::kMemory), /*seed=*/1, /*is_traced=*/false);
+  scenario.start();
+  EXPECT_NONFATAL_FAILURE(cut_off_all_voters_but_one(scenario), "has_later_epoch_served");
+  set_seeded_bug("");
+}
+
+TEST(StoreRestart, TheLastOfFourServersContinuesOnceAnotherHasProvablyEnded) {
+  for (const bool is_restarted : {false, true}) {
+    run_scenario(make_store_restart_options(4, Durability::kMemory), [&](Scenario& scenario) {
+      Cluster& cluster = scenario.cluster;
+      SimulatedServer& tail = scenario.get_member(kTail);
+      const SimulatedServer& head = scenario.get_member(kHead);
+      for (SimulatedServer* server : cluster.list_live_servers()) {
+        if (server != &head) server->crash(CrashKind::kPowerLoss);
+      }
+      for (int count = 0; count < 2; ++count) cluster.add_server();
+      scenario.scheduler.run_for(10s);
+      const std::string reason = cluster.get_manager(0).node.get_status().stalled_ranges.at(0).reason;
+      EXPECT_NE(reason.find("all servers but one have failed"), std::string::npos) << reason;
+      is_restarted ? void(cluster.restart_server(tail)) : accept_loss_of_server(scenario, tail);
+      scenario.wait_for_repair();
+    });
+  }
+}
+
 TEST(StoreRestart, AWipeAfterACompleteStopNeedsNoServerThatHeldNoReplica) {
   SimulationOptions options = make_store_restart_options(4, Durability::kMemory);
   options.cluster.range_count = 4;
@@ -377,13 +448,14 @@ TEST(StoreRestart, AnEvictionThatCommitsAfterTheRollbackWaitsForTheEvictedServer
 
 TEST(StoreRestart, LosesNothingIfAnOperatorRemovesAMemberThatIsGone) {
   for (const Durability durability : {Durability::kMemory, Durability::kDisk}) {
-    run_scenario(make_store_restart_options(4, durability), [](Scenario& scenario) {
+    run_scenario(make_store_restart_options(3, durability), [](Scenario& scenario) {
       scenario.cluster.get_store().restart_members();
       scenario.cluster.restart_managers();
       SimulatedServer& head = scenario.get_member(kHead);
       head.crash(CrashKind::kPowerLoss);
       expect_wait_for_servers(scenario, {&head});
       accept_loss_of_server(scenario, head);
+      scenario.cluster.add_server();
       scenario.wait_for_repair();
     });
   }
