@@ -170,7 +170,8 @@ DiskAdmission::WaitingFragments::iterator DiskAdmission::select_fragment() {
   // Invariant: no push waits for a later one of its own worker, which commits only after it. A gateway or a retry can
   // let the later one arrive first, and would do so again after a recovery.
   const PushKey& oldest_push = waiting_fragments_.begin()->first.first;
-  if (oldest_push.worker == current_push_.worker && oldest_push.sequence < current_push_.sequence) {
+  if (oldest_push.worker == current_push_.worker && oldest_push.sequence < current_push_.sequence &&
+      !is_bug_seeded("later_push_keeps_its_turn")) {
     record_probe("push_overtakes_its_successor");
     current_push_ = oldest_push;
   }

@@ -300,10 +300,19 @@ void FailureDetector::handle_tick(TimePoint now) {
     ++available_count;
     if (server.is_heard_within(report_lifetime_, now)) ++heard_count;
   }
-  if (2 * heard_count < available_count) cut_off_time_ = now;
+  // A server without a replica has no neighbour to witness its silence. If most servers are such and lose power, only
+  // the managers can evict them.
+  if (2 * heard_count < available_count && !hears_all_members(now)) cut_off_time_ = now;
   suspicion_.handle_tick(servers_);
   update_link_health(servers_, failure_timeout_, now);
   plan_surveys(map_, servers_, get_silence_timeout(), now);
+}
+
+bool FailureDetector::hears_all_members(TimePoint now) const {
+  const auto is_heard = [&](ServerId member) { return servers_.at(member).is_heard_within(report_lifetime_, now); };
+  return std::ranges::all_of(map_.ranges, [&](const RangeConfig& range) {
+    return !range.members.empty() && std::ranges::all_of(range.members, is_heard);
+  });
 }
 
 std::optional<SurveyRequest> FailureDetector::take_survey_request(ServerId id) {

@@ -52,7 +52,8 @@ class FailureDetector {
   [[nodiscard]] Duration get_silence_timeout() const {
     return std::max(failure_timeout_, suspicion_.get_overload_timeout());
   }
-  /// Whether this manager has run, and has heard at least half of the servers, throughout the last failure timeout.
+  /// Whether this manager has run, and has heard half of the servers or all members, throughout the last failure
+  /// timeout.
   [[nodiscard]] bool is_witness(TimePoint now) const;
 
  private:
@@ -65,6 +66,7 @@ class FailureDetector {
   void start_quarantine(ServerView& server, TimePoint now) const;
   /// False after a start or a pause, until silence is meaningful and the queued, stale heartbeats have been read.
   [[nodiscard]] bool has_current_view(TimePoint now) const;
+  [[nodiscard]] bool hears_all_members(TimePoint now) const;
   [[nodiscard]] size_t count_suspecting_peers(ServerId server, TimePoint now) const;
   /// Requires another manager as a second witness.
   [[nodiscard]] std::optional<ServerFailure> find_silent_failure(ServerIndex& index, const ServerView& server,
@@ -76,7 +78,7 @@ class FailureDetector {
   Duration report_lifetime_;  // An older heartbeat is no evidence about another server.
   TimePoint tick_time_;
   TimePoint resume_time_;   // The start, or the end of the latest pause.
-  TimePoint cut_off_time_;  // When this manager last heard fewer than half of the available servers.
+  TimePoint cut_off_time_;  // When this manager last heard neither half of the available servers nor all members.
   TimePoint map_time_;
   TimePoint registration_time_;      // When a map last listed a new server.
   TimePoint move_resume_time_;       // See Observations::has_recent_stop_drain.

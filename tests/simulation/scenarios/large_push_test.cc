@@ -1,3 +1,4 @@
+#include "base/test_hooks.h"
 #include "scenarios/scenario.h"
 #include "workload/operations.h"
 
@@ -70,6 +71,33 @@ TEST(LargePush, FlowControlSurvivesTheCrashOfAHead) {
 
 TEST(LargePush, FlowControlSurvivesTheCrashOfAWorker) {
   check_flow_control([](Scenario& scenario) { scenario.workload.list_live_workers().front()->crash(); });
+}
+
+TEST(LargePush, NoneWaitsForALaterOneOfItsWorker) {
+  SimulationOptions options{.workload = {.worker_count = 0, .group_ranges = true}};
+  options.cluster.limits.max_staging_budget_bytes = 1;
+  const auto script = [](Scenario& scenario) {
+    Worker& worker = open_large_worker(scenario, "trainer");
+    // Only the first push has several ranges, so only it goes through a gateway, whose links are delayed.
+    Hosts servers;
+    for (const SimulatedServer* server : scenario.cluster.list_live_servers()) servers.push_back(&server->get_host());
+    scenario.network.add_rule(
+        {.sources = servers, .destinations = servers, .effect = RuleEffect::kDelay, .delay = 5ms});
+    worker.push(create_rows_in_each_range(scenario, 3));
+    scenario.scheduler.run_for(200us);
+    for (size_t range_index = 0; range_index < 4; ++range_index) {
+      TrackedRows rows(3);
+      std::ranges::generate(rows, [&] { return scenario.create_row(range_index); });
+      std::ranges::stable_sort(rows, {}, [](const TrackedRow* row) { return row->table->id; });
+      worker.push(rows);
+      scenario.scheduler.run_for(200us);
+    }
+    EXPECT_TRUE(scenario.scheduler.run_until([&] { return worker.get_pending_call_count() == 0; }, 2s));
+    const auto probe_counts = take_probe_counts();
+    EXPECT_TRUE(probe_counts.contains("push_overtakes_its_successor"));
+    EXPECT_FALSE(probe_counts.contains("push_blocks_older_push"));
+  };
+  run_scenario(options, script, 3);
 }
 
 TEST(LargePush, TheHeadAppliesItsCommitWithoutARepeatedRequest) {

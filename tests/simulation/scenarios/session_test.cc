@@ -99,6 +99,25 @@ TEST(Session, AManagerCompletesTheFullyStagedPushOfASilentWorker) {
   });
 }
 
+TEST(Session, AManagerRecoversASilentWorkerAfterMostServersLostPowerWithoutAReplica) {
+  for (const uint32_t replica_count : {1, 3}) {
+    const ClusterOptions cluster{
+        .server_count = replica_count + 1, .spare_count = 5, .range_count = 2, .replica_count = replica_count};
+    const auto script = [](Scenario& scenario) {
+      Worker& worker = scenario.open_worker("writer");
+      const TrackedRows rows = push_first_step(scenario, worker);
+      worker.crash(CrashKind::kPowerLoss);
+      for (SimulatedServer* server : scenario.cluster.list_live_servers()) {
+        if (scenario.cluster.get_map().count_held_ranges(server->info.id) == 0) server->crash(CrashKind::kPowerLoss);
+      }
+      Worker& reader = scenario.open_worker("reader");
+      scenario.wait_for_success(reader.sync());
+      EXPECT_EQ(scenario.count_applied_pushes(reader, rows[1]), 1);
+    };
+    run_scenario({.cluster = cluster}, script, 3);
+  }
+}
+
 TEST(Session, ASyncFailsOnceALostRangePreventsTheRecoveryThatItAwaits) {
   run_scenario({}, [](Scenario& scenario) {
     Worker& reader = scenario.open_worker("reader");

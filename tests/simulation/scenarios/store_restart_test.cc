@@ -114,6 +114,24 @@ TEST(StoreRestart, NeedsNoOperatorIfOneOfFourOrMoreServersIsGone) {
   }
 }
 
+TEST(StoreRestart, NeedsNoOperatorIfADrainedServerIsGone) {
+  for (const RecoveryCause cause : {RecoveryCause::kRestart, RecoveryCause::kRollback}) {
+    const auto script = [&](Scenario& scenario) {
+      Cluster& cluster = scenario.cluster;
+      SimulatedServer& drained_server = scenario.get_member(kTail);
+      request_server_action(scenario, ServerAction::kDrain, drained_server);
+      scenario.wait_until("the drain",
+                          [&] { return cluster.get_map().count_held_ranges(drained_server.info.id) == 0; });
+      scenario.train_for(1s);
+      restore_store(scenario, VirtualStore::Records(cluster.get_store().records), cause);
+      cluster.restart_managers();
+      drained_server.crash(CrashKind::kPowerLoss);
+      scenario.wait_until("the recovered map", [&] { return !cluster.get_map().recoveries.empty(); });
+    };
+    run_scenario(make_store_restart_options(4, Durability::kMemory), script, 4);
+  }
+}
+
 /// Cuts off all servers but the head, and adds two with which it could continue. The managers then return to old
 /// images, and reach only the servers that were cut off.
 void cut_off_all_voters_but_one(Scenario& scenario) {
