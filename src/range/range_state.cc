@@ -91,7 +91,9 @@ Buffer RangeState::answer_entry(const Buffer& entry, const Outcome& outcome, Ser
     case Operation::kPull:
       return tables.answer_pull(entry, (get_header<RequestHeader>(entry).flags & kBfloat16Reply) != 0);
     case Operation::kBarrier:
-      return encode_reply(entry, {ReplyCode::kOk, BarrierReply{sessions.find_oldest_staged_index()}});
+      return encode_reply(
+          entry,
+          {ReplyCode::kOk, BarrierReply{sessions.find_oldest_staged_index(get_header<RequestHeader>(entry).arc)}});
     case Operation::kDigest:
       return encode_reply(entry, compute_digest(*this, decode_body<RowCursor>(entry), server));
     case Operation::kListRows:

@@ -280,11 +280,15 @@ std::vector<SessionRecord> SessionTable::list_staging_records() const {
   return records;
 }
 
-LogIndex SessionTable::find_oldest_staged_index() const {
+// A worker commits only to the ranges that its fragments overlap. A split leaves an extra fragment in every part, even
+// outside its arc, where it has no rows and stays until the worker's next request.
+LogIndex SessionTable::find_oldest_staged_index(const Arc& arc) const {
   LogIndex oldest = kMaxLogIndex;
   for (const auto& [worker, session] : sessions_) {
     for (const StagedFragment& fragment : session.staged) {
-      if (fragment.awaits_commit()) oldest = std::min(oldest, get_header<RequestHeader>(fragment.frame).index);
+      const auto& header = get_header<RequestHeader>(fragment.frame);
+      if (fragment.awaits_commit() && (header.arc.overlaps(arc) || is_bug_seeded("barrier_ignores_arc")))
+        oldest = std::min(oldest, header.index);
     }
   }
   return oldest;

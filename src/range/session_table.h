@@ -78,8 +78,8 @@ class SessionTable {
   [[nodiscard]] StagedPush find_largest_push() const;
   /// Returns the sessions with a fragment that awaits its commit.
   [[nodiscard]] std::vector<SessionRecord> list_staging_records() const;
-  /// Returns kMaxLogIndex if no fragment awaits its commit.
-  [[nodiscard]] LogIndex find_oldest_staged_index() const;
+  /// Returns kMaxLogIndex if no fragment that overlaps `arc` awaits its commit.
+  [[nodiscard]] LogIndex find_oldest_staged_index(const Arc& arc) const;
   /// Returns the sessions with a fragment that already awaited its commit at the previous call. Moves fragments that
   /// have waited for several calls out of their shared receive blocks. Changes no replicated state.
   std::vector<SessionRecord> sweep_fragments();

@@ -22,7 +22,7 @@ constexpr int kDomainBackoffFactor = 8;
 constexpr Duration kDomainBackoffRetention = 2 * kMaxDomainBackoff;
 
 /// An inherited map counts, because no manager sends a server the version that it already has.
-MapVersion get_adopted_version(const ThreadView& thread) { return thread.heartbeat.map_version; }
+MapVersion get_thread_map_version(const ThreadView& thread) { return thread.heartbeat.map_version; }
 
 /// Returns the participants of all ranges and, while one is being rebuilt, every server of the ring.
 std::set<ServerId> list_busy_servers(const ClusterMap& map) {
@@ -92,7 +92,8 @@ void ProgressMonitor::update_servers(TimePoint now) {
     if (std::exchange(progress.is_available, server.is_available()) && !server.is_available())
       eviction_times_.push_back(now);
 
-    const MapVersion version = get_adopted_version(*std::ranges::min_element(server.threads, {}, get_adopted_version));
+    const MapVersion version =
+        get_thread_map_version(*std::ranges::min_element(server.threads, {}, get_thread_map_version));
     const bool is_stuck = std::exchange(progress.map_version, version) == version && version < map_.version;
     progress.map_lag = is_stuck ? progress.map_lag + tick_interval_ : 0s;
 
@@ -161,7 +162,7 @@ Duration ProgressMonitor::get_progress_timeout() const {
 }
 
 std::string ProgressMonitor::describe_map_fault(const ServerView& server, const ServerProgress& progress) const {
-  const std::string& error = std::ranges::min_element(server.threads, {}, get_adopted_version)->heartbeat.map_error;
+  const std::string& error = std::ranges::min_element(server.threads, {}, get_thread_map_version)->heartbeat.map_error;
   if (progress.map_lag < (error.empty() ? get_progress_timeout() : failure_timeout_ / 2)) return {};
   // If most servers lack the map, this manager is the faulty one.
   const ptrdiff_t newer_count =

@@ -68,9 +68,10 @@ bool MapHistory::must_survive(RangeId range, const ServerPredicate& is_dead) con
     return std::ranges::all_of(servers, is_removed);
   };
   const RangeConfig* config = get_latest_map().find_range(range);
-  // A rebuild from files may also have read a log that a joiner had only in memory.
+  // A rebuild from files may also have read a log that a joiner had only in memory. The history omits a removed joiner.
   const auto has_lost_log = [&](const EpochJoiners& entry) {
-    return entry.synced_members.empty() && std::ranges::any_of(entry.joiners, has_failed);
+    const bool are_joiners_removed = entry.joiners.empty() && std::ranges::any_of(repair.participants, is_removed);
+    return entry.synced_members.empty() && (are_joiners_removed || std::ranges::any_of(entry.joiners, has_failed));
   };
   const bool is_on_disk =
       config != nullptr && config->awaits_checkpoint() && std::ranges::none_of(config->joiner_history, has_lost_log);

@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "cluster/operator_actions.h"
 #include "membership/decision/ring_decision.h"
 #include "scenarios/scenario.h"
@@ -44,6 +46,35 @@ void split_after_each_message(const CallStarter& start_call) {
 TEST(Split, BetweenAnyTwoMessagesOfAPush) {
   split_after_each_message(
       [](Scenario&, Worker& worker, const TrackedRows& rows) -> const Call& { return worker.push(rows); });
+}
+
+TEST(Split, ASyncIgnoresTheFragmentsOfTheOtherPart) {
+  const auto script = [](Scenario& scenario) {
+    Worker& worker = scenario.open_worker("subject");
+    Worker& reader = scenario.open_worker("reader");
+    scenario.wait_for_success(worker.push({scenario.create_row(0), scenario.create_row(1)}));
+    scenario.wait_for_success(worker.flush());
+
+    // The worker adopts the split before the head, which stages the fragments for one part in the whole range.
+    const RuleId map_rule = scenario.network.add_rule({.destinations = {&scenario.get_member(kHead).get_host()},
+                                                       .frame_filter = match_frames(FrameType::kMapUpdate)});
+    const Arc arc = scenario.get_range().arc;
+    ASSERT_TRUE(try_split_range(scenario, std::midpoint(arc.first, arc.last)));
+    const auto range_index = worker.get_session().get_range_index();
+    scenario.wait_until("the worker's new map", [&] { return worker.get_session().get_range_index() != range_index; });
+    TrackedRows rows{scenario.create_row(1), scenario.create_row(1), scenario.create_row(1)};
+    std::ranges::stable_sort(rows, {}, [](const TrackedRow* row) { return row->table->id; });
+    scenario.wait_for_success(worker.push(rows));  // An even step has one row per fragment.
+    const RuleId commit_rule = scenario.hold_frames(worker, scenario.get_member(kHead));
+    scenario.network.remove_rule(map_rule);
+    scenario.wait_until("the head's new map", [&] { return scenario.cluster.is_map_distributed(); });
+    scenario.network.remove_rule(commit_rule);
+
+    scenario.wait_for_success(reader.sync());
+    for (TrackedRow* row : rows) EXPECT_EQ(scenario.count_applied_pushes(reader, row), 1);
+  };
+  run_scenario({.cluster = {.server_count = 2, .range_count = 2, .replica_count = 1}, .workload = {.worker_count = 0}},
+               script, 4);
 }
 
 TEST(Split, BetweenAnyTwoMessagesOfAPull) {
