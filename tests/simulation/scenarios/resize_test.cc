@@ -58,10 +58,10 @@ TEST(Split, ASyncIgnoresTheFragmentsOfTheOtherPart) {
     // The worker adopts the split before the head, which stages the fragments for one part in the whole range.
     const RuleId map_rule = scenario.network.add_rule({.destinations = {&scenario.get_member(kHead).get_host()},
                                                        .frame_filter = match_frames(FrameType::kMapUpdate)});
-    const Arc arc = scenario.get_range().arc;
-    ASSERT_TRUE(try_split_range(scenario, std::midpoint(arc.first, arc.last)));
-    const auto range_index = worker.get_session().get_range_index();
-    scenario.wait_until("the worker's new map", [&] { return worker.get_session().get_range_index() != range_index; });
+    for (const Arc arc : {scenario.get_range(0).arc, scenario.get_range(1).arc})
+      ASSERT_TRUE(try_split_range(scenario, std::midpoint(arc.first, arc.last)));
+    scenario.scheduler.run_for(100ms);
+    scenario.wait_for_success(worker.pull({scenario.create_row(2)}));  // The other head refuses the old arc.
     TrackedRows rows{scenario.create_row(1), scenario.create_row(1), scenario.create_row(1)};
     std::ranges::stable_sort(rows, {}, [](const TrackedRow* row) { return row->table->id; });
     scenario.wait_for_success(worker.push(rows));  // An even step has one row per fragment.
