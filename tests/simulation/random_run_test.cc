@@ -138,7 +138,7 @@ INSTANTIATE_TEST_SUITE_P(
                     "connected_session_expires", "no_restore_acknowledgement", "lose_deletion",
                     "skip_row_behind_cursor", "apply_with_latest_definition", "push_mixes_definitions",
                     "increment_without_deletions", "increment_without_pushed_rows", "duplicate_ignores_arc",
-                    "merge_drops_fragments", "merge_forgets_commits"),
+                    "merge_drops_fragments"),
     [](const auto& test) { return test.param; });
 
 TEST_P(SeededBug, IsCaught) {

@@ -210,6 +210,23 @@ TEST_F(RouterTest, CommitsOnTheHalfOfASplitThatThePendingPullMisses) {
   EXPECT_THAT(take_commit_notice().ranges, ElementsAre(map_.ranges[1].id));
 }
 
+TEST_F(RouterTest, CommitsOnAMergedRangeWhatOnlyItsLastPartHasStaged) {
+  send_message("s0", MapUpdate{make_test_map(4)});
+  push_rows({find_id(1)}, 1);
+  answer_requests(kStage, 1);
+  map_.version = MapVersion{5};
+  map_.lineage.assign(5, 1);
+  for (RangeConfig& range : map_.ranges) {
+    range.epoch = Epoch{5};
+    range.merge_version = map_.version;
+  }
+  send_message("s0", MapUpdate{map_});
+  session_->flush(record_outcome());
+  const RequestHeader commit = take_request(kCommit).header;
+  EXPECT_EQ(commit.arc, map_.ranges[0].arc);
+  EXPECT_EQ(commit.commit.step, 1);
+}
+
 TEST_F(RouterTest, CreatesAnUnknownTableAndRepeatsTheRequest) {
   pull_rows({lower_id_});
   send_reply(take_request(kPull), ReplyCode::kUnknownTable, std::vector{table_.id});
