@@ -1,4 +1,4 @@
-"""Open bugs that belong to no other file. docs/known-issues.md lists them."""
+"""Regressions and open bugs that belong to no other file. docs/known-issues.md lists the open ones."""
 
 import os
 import signal
@@ -6,7 +6,6 @@ import sys
 import time
 
 import numpy as np
-import pytest
 from harness import TIMEOUT_S, list_servers
 
 import chainps
