@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "base/check.h"
 #include "base/containers.h"
 #include "base/error.h"
 #include "wire/codec.h"
@@ -74,8 +75,10 @@ void expire_predecessors(const CheckpointCatalog& catalog, std::span<CatalogEntr
   const auto needed_entries = list_needed_entries(
       catalog, [&](const CatalogEntry& entry) { return entry.is_saved() && !candidates.contains(&entry); });
   for (CatalogEntry& entry : entries) {
-    if (candidates.contains(&entry) && !needed_entries.contains(&entry))
-      entry = {.directory = entry.directory, .state = kExpired, .id = entry.id, .parent = entry.parent};
+    if (!candidates.contains(&entry) || needed_entries.contains(&entry)) continue;
+    // An operator has saved or pinned the others, and only an operator may give them up.
+    CHAINPS_CHECK(is_periodic(entry) && !(entry.is_saved() && entry.is_pinned));
+    entry = {.directory = entry.directory, .state = kExpired, .id = entry.id, .parent = entry.parent};
   }
 }
 
@@ -139,7 +142,10 @@ std::vector<std::string> CheckpointCatalog::list_obsolete_directories(const std:
   });
   std::vector<std::string> directories;
   for (const CatalogEntry& entry : checkpoints) {
-    if (!needed_entries.contains(&entry)) directories.push_back(entry.directory);
+    if (needed_entries.contains(&entry)) continue;
+    // The managers delete these directories, so none may hold a saved checkpoint, or one that is being written.
+    CHAINPS_CHECK(entry.state == kExpired || entry.state == kFailed);
+    directories.push_back(entry.directory);
   }
   return directories;
 }

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/check.h"
 #include "base/error.h"
 #include "base/test_hooks.h"
 
@@ -251,6 +252,8 @@ void CheckpointCoordinator::build_manifest(const TableResponse& catalog) {
       if (file.is_increment) manifest_.parent = options_.parent.value().make_relative(options_.directory);
     }
   }
+  // A restore needs a file of every range.
+  CHAINPS_CHECK(std::ranges::none_of(manifest_.ranges, [](const auto& files) { return files.empty(); }));
   manifest_.active_workers.assign(active_workers.begin(), active_workers.end());
   record_source_map(scan_map_, manifest_.source);
   if (options_.check_files) {
@@ -298,6 +301,8 @@ void CheckpointCoordinator::check_publication() {
 }
 
 void CheckpointCoordinator::start_phase(CheckpointPhase phase, const std::function<void(Peer&)>& edit_request) {
+  // Each phase relies on every server having finished the previous one: see the steps in coordinator.h.
+  CHAINPS_CHECK(is_between_phases_ && to_underlying(phase) == to_underlying(phase_) + 1);
   phase_ = phase;
   is_between_phases_ = false;
   tasks_->start_phase(phase, edit_request);
@@ -305,6 +310,8 @@ void CheckpointCoordinator::start_phase(CheckpointPhase phase, const std::functi
 
 void CheckpointCoordinator::finish_attempt(const Status& status) {
   if (outcome_) return;
+  // After a success the catalog expires earlier checkpoints, so this one must have its manifest.
+  CHAINPS_CHECK(!status.is_ok() || phase_ == CheckpointPhase::kPublish);
   outcome_ = status;
   tick_timer_.cancel();
   managers_.cancel_call(catalog_call_id_);

@@ -1,5 +1,7 @@
 #include "checkpoint/range_writer.h"
 
+#include "base/check.h"
+
 namespace chainps {
 
 void add_checkpoint_mark(RangeLog& log, CheckpointId checkpoint) {
@@ -29,6 +31,8 @@ void RangeWriter::prepare_entry(const Buffer& entry) {
 }
 
 void RangeWriter::handle_applied_entry(const Buffer& entry) {
+  // The manifest records the length and the checksum of the closed file.
+  CHAINPS_CHECK(!is_closed_);
   RequestHeader header = get_header<RequestHeader>(entry);
   // A restore ends when the tails have its rows, so another member may apply them only now. The scan would miss them,
   // so the attempt fails.
@@ -76,6 +80,8 @@ bool RangeWriter::try_scan(size_t chunk_bytes) {
 
 bool RangeWriter::try_stop(LogIndex barrier_index, CheckpointId checkpoint) {
   if (is_stopped_ || !is_scanned_ || log_->get_applied_index() < barrier_index) return is_stopped_;
+  // The stop mark names the applied index, so every entry up to it must precede the mark in the file.
+  CHAINPS_CHECK(fragments_.empty() && waiting_entries_.empty());
   is_stopped_ = true;
   add_checkpoint_mark(*log_, checkpoint);
   records_.append_frame(messages_.build_message(FrameType::kCheckpointStop, log_->get_applied_index()));

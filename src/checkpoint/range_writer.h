@@ -30,6 +30,8 @@ class RangeWriter final : private LogFollower {
 
   /// Whether `log` is the replica being written, or the file needs no further entries. Check it before each step.
   [[nodiscard]] bool can_continue(const RangeLog* log) const { return is_closed_ || (log != nullptr && log == log_); }
+  /// Whether the file has ended, and its sync has succeeded.
+  [[nodiscard]] bool is_finished() const { return is_closed_ && sync_status_.has_value() && sync_status_->is_ok(); }
   /// As of the end of the file.
   [[nodiscard]] const RangeSnapshot& get_final_snapshot() const { return final_snapshot_; }
   [[nodiscard]] bool is_increment() const { return changes_ != nullptr; }

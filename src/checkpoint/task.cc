@@ -4,6 +4,8 @@
 #include <ranges>
 #include <set>
 
+#include "base/check.h"
+#include "base/containers.h"
 #include "base/error.h"
 
 namespace chainps {
@@ -55,6 +57,8 @@ void CheckpointTask::start_phase() {
 }
 
 void CheckpointTask::assign_ranges(std::vector<RangeAssignment> ranges) {
+  // A file that began after a stop mark would not contribute to the cut, and could hold a part of a later push.
+  CHAINPS_CHECK(request_.phase == CheckpointPhase::kScan);
   const auto is_broken = [this](size_t index) {
     return writers_[index] && !writers_[index]->can_continue(find_log(request_.ranges[index]));
   };
@@ -167,6 +171,8 @@ void CheckpointTask::add_results(CheckpointResponse& response) const {
   std::set<TableId> table_ids;
   std::set<WorkerId> active_workers;
   for (const auto& writer : writers_) {
+    // The manifest lists these files, and earlier checkpoints expire once it is written.
+    CHAINPS_CHECK(writer != nullptr && writer->is_finished());
     const Arc& arc = request_.ranges[response.files.size()].arc;
     RangeFile& file = response.files.emplace_back(describe_file(response.files.size()));
     file.byte_count = writer->get_records().get_byte_count();
@@ -196,6 +202,10 @@ void CheckpointTask::add_manifest_part(const std::vector<std::byte>& part) {
 // Invariant: an attempt never replaces or removes a manifest, and removes another attempt's files only once its own
 // manifest is in the directory. A server may run this arbitrarily late, when the directory holds a saved checkpoint.
 void CheckpointTask::publish_manifest() {
+  // Otherwise a lost connection would remove the files to which the manifest refers.
+  CHAINPS_CHECK(may_be_published());
+  // The stale files are removed after the manifest is written.
+  CHAINPS_CHECK(!contains_value(stale_names_, kManifestName));
   const auto finish_phase = [weak = weak_from_this()](const Status& status) {
     const auto self = weak.lock();
     if (!self) return;

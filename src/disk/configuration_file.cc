@@ -1,5 +1,6 @@
 #include "disk/configuration_file.h"
 
+#include "base/check.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "wire/codec.h"
@@ -93,6 +94,8 @@ void ConfigurationFile::handle_write(const Version& version, const Status& statu
     return;
   }
   if (is_write_obsolete_) return;
+  // This write has overwritten the map of a replaced cluster, without which that cluster's files are useless.
+  CHAINPS_CHECK(!replaced_.has_value());
   stored_version_ = version;
   on_store_(version.promise.map_version);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/check.h"
 #include "base/test_hooks.h"
 #include "wire/codec.h"
 #include "wire/request.h"
@@ -66,6 +67,8 @@ void LogWriter::handle_timer() {
     notify_observer();
     return;
   }
+  // Two syncs in flight could complete out of order, and the later result would lower the durable index.
+  CHAINPS_CHECK(!is_syncing_);
   is_syncing_ = true;
   uses_rounds_ = std::exchange(has_several_clients_, false);
   last_client_ = {};
@@ -73,6 +76,10 @@ void LogWriter::handle_timer() {
 }
 
 void LogWriter::handle_sync(LogIndex index, uint64_t byte_count, const Status& status) {
+  // After a failed sync, Linux may have dropped the dirty pages, so no later sync of this file proves anything.
+  CHAINPS_CHECK(is_syncing_ && !has_failed_);
+  // A reader takes a file that is shorter than one of its SyncMarkers for corrupt.
+  CHAINPS_CHECK(byte_count >= synced_bytes_ && byte_count <= get_byte_count());
   is_syncing_ = false;
   if (!status.is_ok()) {
     record_probe("write_error");

@@ -1,5 +1,6 @@
 #include "disk/replica_loader.h"
 
+#include "base/check.h"
 #include "base/error.h"
 #include "base/test_hooks.h"
 #include "range/merge.h"
@@ -51,6 +52,8 @@ void ReplicaLoader::open_previous_snapshot() {
 }
 
 void ReplicaLoader::open_continuation(size_t first_file_index) {
+  // Every successful load ends here. An incomplete snapshot lacks rows, which no later entry restores.
+  CHAINPS_CHECK(is_snapshot_complete_);
   for (file_index_ = first_file_index; file_index_ < files_.size(); ++file_index_) {
     if (files_[file_index_].name.kind != DataFileKind::kContinuation) continue;
     record_probe("continuation_loaded");
@@ -68,6 +71,8 @@ void ReplicaLoader::open_continuation(size_t first_file_index) {
 }
 
 void ReplicaLoader::finish_part() {
+  // The logs are matched to the merged parts by index, so a skipped part would give rows to the wrong arc.
+  CHAINPS_CHECK(part_index_ == part_logs_.size());
   const LogIndex last_index = config_.merged_parts[part_logs_.size()].last_index;
   if (position_.last_index != last_index) {
     log_.reset();

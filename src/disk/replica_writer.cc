@@ -128,6 +128,8 @@ void ReplicaWriter::start_snapshot() {
 }
 
 void ReplicaWriter::handle_sync(const LogWriter& writer) {
+  // A retired file receives no entries, so its sync must not count as progress of the replica or of a snapshot.
+  CHAINPS_CHECK(&writer == current_.get() || &writer == next_.get());
   if (&writer == current_.get()) {
     handle_current_sync();
   } else if (writer.has_failed()) {
@@ -174,6 +176,8 @@ void ReplicaWriter::continue_snapshot() {
       copied_bytes_ += chunk->get_byte_count();
       continue;
     }
+    // A snapshot that ended without a staged fragment would apply only a part of that push at its commit.
+    CHAINPS_CHECK(fragments_.empty());
     // From now on a reader may prefer the new file, so only its syncs make entries durable.
     writer.append_frame(kStoredMessages.build_message(FrameType::kStreamEnd));
     retire_current_file();

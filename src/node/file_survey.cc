@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/log.h"
 
 namespace chainps {
@@ -85,6 +86,8 @@ void FileSurvey::read_next_replica() {
 }
 
 void FileSurvey::handle_result(const ReplicaLoader::Result& result) {
+  // The managers choose a rebuild's files by position, so the result of an abandoned read must not be reported.
+  CHAINPS_CHECK(current_replica_.has_value());
   StoredReplicaReport& report = reports_.emplace_back(*std::exchange(current_replica_, std::nullopt));
   if (result.status.is_ok()) {
     report.position = result.position;

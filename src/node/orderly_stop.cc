@@ -44,6 +44,8 @@ void OrderlyStop::restart_save() {
 
 void OrderlyStop::remove_replaced_snapshots() {
   if (server_.is_durable()) return;
+  // The next process finds the replacements only through the stored map.
+  CHAINPS_CHECK(server_.stored_map_version >= map_version_);
   if (!std::exchange(has_checked_synced_snapshots_, true)) {
     for (const auto& replica : replicas_) replica->remove_replaced_snapshots(nullptr);
   }
@@ -76,10 +78,14 @@ bool OrderlyStop::are_files_durable() const {
 }
 
 void OrderlyStop::add_files(StopMarker& marker) const {
+  // A rebuild takes the marker's list for all that this server held, so it must cover every replica in full.
+  CHAINPS_CHECK(!writes_files() || savers_.size() == replicas_.size());
+  CHAINPS_CHECK(std::ranges::all_of(savers_, &ReplicaSaver::is_finished));
   for (const ReplicaSaver& saver : savers_) std::ranges::copy(saver.get_files(), std::back_inserter(marker.files));
 }
 
 void OrderlyStop::write_marker(const StopMarker& marker) {
+  // A marker that survived a power loss without its files, or without the map, would vouch for missing data.
   CHAINPS_CHECK(are_files_durable());
   if (phase_ == StopPhase::kStopped || std::exchange(is_writing_marker_, true)) return;
   if (!writes_files()) return handle_marker_write(restart_count_, {});
@@ -95,6 +101,8 @@ void OrderlyStop::handle_marker_write(uint64_t restart_count, const Status& stat
   if (restart_count != restart_count_) return;  // That marker lists the files of an abandoned save.
   is_writing_marker_ = false;
   if (!status.is_ok()) return server_.directory.record_write_error(status);
+  // The process may exit from now on, so no replica may remain only in memory.
+  CHAINPS_CHECK(!writes_files() || are_replicas_saved_);
   phase_ = StopPhase::kStopped;
   server_.report_timer.fire_within(0s);
 }

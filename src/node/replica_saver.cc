@@ -1,11 +1,14 @@
 #include "node/replica_saver.h"
 
+#include "base/check.h"
 #include "base/test_hooks.h"
 
 namespace chainps {
 
 ReplicaSaver::ReplicaSaver(const ServerContext& server, Replica& replica, std::function<void()> on_progress)
     : server_(server), replica_(replica), on_progress_(std::move(on_progress)) {
+  // A role could acknowledge an entry that the saved files lack.
+  CHAINPS_CHECK(replica.get_role() == nullptr);
   if (replica.get_log() != nullptr)
     replica_writer_ = dynamic_cast<ReplicaWriter*>(replica.get_log()->get_persistence());
   if (!server.is_durable() || replica_writer_ == nullptr) {
@@ -42,6 +45,8 @@ void ReplicaSaver::add_file(const DataFile& file, uint64_t byte_count) {
 void ReplicaSaver::handle_snapshot_sync() {
   if (replica_writer_->get_durable_index() != replica_.get_log()->get_last_index()) return;
   const LogWriter& file = replica_writer_->get_current_file();
+  // The marker lists one snapshot per replica, and a rebuild requires all of its listed bytes to be valid.
+  CHAINPS_CHECK(!is_snapshot_saved_ && !file.has_failed());
   add_file(file.get_file(), file.get_synced_bytes());
   saved_snapshot_ = file.get_file();
   replica_writer_->suspend_writes();  // A compaction would remove the file.

@@ -1,5 +1,6 @@
 #include "node/server_node.h"
 
+#include "base/check.h"
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
@@ -266,6 +267,11 @@ bool ServerNode::handle_map_frame(const Buffer& frame) {
 }
 
 void ServerNode::adopt_other_map() {
+  // The files of a stop are final, so no role may begin after it.
+  CHAINPS_CHECK(!stop_.has_value());
+  // An earlier map would revive a deposed head. Only a process without replicas may change to another cluster.
+  CHAINPS_CHECK(other_map_.cluster_id == map_.cluster_id ? other_map_.version > map_.version
+                                                         : is_map_inherited_ || map_.version == kNoMapVersion);
   if (replaces_cluster(other_map_.cluster_id)) {
     configuration_file_.archive_configuration({map_, {registry_.get_highest_owner(), registry_.get_changes()}, fence_});
     registry_ = {};
@@ -314,6 +320,8 @@ void ServerNode::accept_fence(const MapFenceRequest& request) {
 }
 
 void ServerNode::handle_stored_map(MapVersion version) {
+  // Members and stops wait until their map is stored. The version of a replaced cluster must not end that wait.
+  CHAINPS_CHECK(version <= map_.version);
   context_.stored_map_version = version;
   tick_timer_.fire_within(0s);  // Resumes the members that wait for it.
 }
