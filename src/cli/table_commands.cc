@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <charconv>
-#include <cstring>
 #include <fstream>
 #include <iostream>
 #include <memory>
@@ -11,6 +10,7 @@
 #include "chainps/client.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "os/ids_file.h"
 
 namespace chainps {
 namespace {
@@ -21,36 +21,10 @@ struct DeletionArguments {
 };
 
 /// Accepts the signed form too, in which an export has the ids from 2^63.
-std::optional<uint64_t> parse_row_id(std::string_view text) {
-  const auto parse = [&](auto id) -> std::optional<uint64_t> {
-    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), id);
-    return error == std::errc{} && end == text.data() + text.size() ? std::optional<uint64_t>(id) : std::nullopt;
-  };
-  return text.starts_with('-') ? parse(int64_t{}) : parse(uint64_t{});
-}
-
-/// Returns the distinct ids.
 std::vector<uint64_t> read_row_ids(const std::string& path) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  std::ifstream file;
-  if (path != "-") file.open(path);
-  std::istream& input = path == "-" ? std::cin : file;
-  std::vector<uint64_t> ids;
-  for (std::string word; input >> word;) {
-    if (ids.empty() && word.starts_with(kByteOrderMark)) word.erase(0, kByteOrderMark.size());
-    if (word.empty()) continue;
-    const std::optional<uint64_t> id = parse_row_id(word);
-    if (!id) {
-      throw_error(StatusCode::kInvalidArgument,
-                  "--ids-file {}: id number {} must be a decimal 64-bit integer, got {:?}", path, ids.size() + 1,
-                  word.substr(0, 40));
-    }
-    ids.push_back(*id);
-  }
-  if (!input.eof()) throw_error(StatusCode::kIoError, "cannot read --ids-file {}: {}", path, std::strerror(errno));
-  std::ranges::sort(ids);
-  ids.erase(std::ranges::unique(ids).begin(), ids.end());
-  return ids;
+  if (path == "-") return parse_ids_file(std::cin, path);
+  std::ifstream file(path);
+  return parse_ids_file(file, path);
 }
 
 void run_delete_rows(const DeletionArguments& arguments, const ClusterArguments& cluster) {
