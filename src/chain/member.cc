@@ -79,7 +79,7 @@ Member::Member(const ServerContext& server, const RangeConfig& config, std::uniq
 
 ReplicaPhase Member::get_phase() const {
   if (std::ranges::any_of(streams_, &CopyStream::is_broken)) return ReplicaPhase::kStreamBroken;
-  if (!is_synced_) return ReplicaPhase::kSyncing;
+  if (!has_received_sync_) return ReplicaPhase::kSyncing;
   const LogIndex last_index = log_->get_last_index();
   if (is_sealed_ && log_->get_applied_index() == last_index && log_->get_durable_index() == last_index)
     return ReplicaPhase::kSealed;
@@ -98,8 +98,8 @@ void Member::handle_tick() {
   if (LogPersistence* persistence = log_->get_persistence()) persistence->compact_if_due();
   if (is_head()) admission_.detect_stall(is_admitting());
   admission_.get_disk_admission().handle_tick();
-  if (is_synced_) report_push_limit();
-  if (is_synced_ && admission_.get_memory_admission().is_report_stale()) send_acknowledgement();
+  if (has_received_sync_) report_push_limit();
+  if (has_received_sync_ && admission_.get_memory_admission().is_report_stale()) send_acknowledgement();
   if (Buffer release = successor_cache_.expire_requests(); !release.empty()) successor_->send_frame(std::move(release));
   propagate_entries();  // Resumes the streams that waited for the rows of a split to be separated.
 }
@@ -198,7 +198,7 @@ void Member::handle_predecessor_frame(Buffer frame) {
   } else if (get_frame_type(frame) == FrameType::kSync) {
     // The predecessor has collected this log and sent all that it lacks, so the two logs end at the same entry.
     CHAINPS_CHECK(is_collected_ && log_->get_last_index() == get_header<ChainHeader>(frame).index);
-    if (!is_synced_) finish_sync();
+    if (!has_received_sync_) finish_sync();
     send_acknowledgement();
   } else if (get_frame_type(frame) == FrameType::kDurable) {
     upstream_durable_index_ = get_header<ChainHeader>(frame).index;
@@ -220,7 +220,7 @@ void Member::handle_successor_frame(Buffer frame) {
       if (!log_->try_append(std::move(frame))) break;
       record_probe("entry_from_successor");
       // Entries flow only downstream after SYNC, so a successor can be ahead only with those of earlier epochs.
-      CHAINPS_CHECK(!is_synced_);
+      CHAINPS_CHECK(!has_received_sync_);
       break;
     case FrameType::kLogOffer:
       // The offered entries precede this message, and no member applies an entry before all members hold it.
@@ -228,13 +228,13 @@ void Member::handle_successor_frame(Buffer frame) {
       admission_.get_memory_admission().handle_report_message(frame);
       successor_index_ = header.index;
       announced_durable_index_ = kNoLogIndex;
-      if (is_synced_) sync_successor();
+      if (has_received_sync_) sync_successor();
       if (!is_collected_) finish_collection();
       break;
     case FrameType::kAcknowledge:
       admission_.get_memory_admission().handle_report_message(frame);
       // SYNC and every entry pass this member before the successor can acknowledge them.
-      CHAINPS_CHECK(is_synced_ && header.index <= log_->get_last_index());
+      CHAINPS_CHECK(has_received_sync_ && header.index <= log_->get_last_index());
       acknowledged_index_ = header.index;
       acknowledge_timer_.fire_within(0s);
       break;
@@ -271,7 +271,7 @@ void Member::offer_log() {
 }
 
 void Member::finish_sync() {
-  is_synced_ = true;
+  has_received_sync_ = true;
   sync_successor();
   if (is_admitting()) admission_.submit_held_requests();
 }
@@ -295,7 +295,7 @@ void Member::append_request(Buffer request) {
 }
 
 void Member::propagate_entries() {
-  if (!is_synced_) return;
+  if (!has_received_sync_) return;
   if (syncs_entries_) report_push_limit();
   if (is_tail()) apply_replicated_entries();
   while (successor_index_ && *successor_index_ < log_->get_last_index()) {
@@ -323,7 +323,7 @@ void Member::announce_durable_index() {
 
 void Member::apply_replicated_entries() {
   // An entry is applied only once every participant of the epoch holds it, which only a synced tail can know.
-  CHAINPS_CHECK(is_tail() && is_synced_);
+  CHAINPS_CHECK(is_tail() && has_received_sync_);
   LogIndex index = get_durable_index();
   for (const CopyStream& stream : streams_) index = std::min(index, stream.get_echoed_index());
   if (index > log_->get_applied_index()) {

@@ -49,7 +49,7 @@ class Member final : public Role {
 
  private:
   [[nodiscard]] bool is_tail() const { return !successor_; }
-  [[nodiscard]] bool is_admitting() const { return is_synced_ && !is_sealed_; }
+  [[nodiscard]] bool is_admitting() const { return has_received_sync_ && !is_sealed_; }
   /// The merge waits for it, and all workers for the merge.
   void report_seal();
 
@@ -92,7 +92,7 @@ class Member final : public Role {
   Timer stream_timer_{server_.transport, [this] { propagate_entries(); }};
 
   bool is_collected_ = false;  // The log includes those of all members downstream.
-  bool is_synced_ = false;
+  bool has_received_sync_ = false;
   bool is_seal_reported_ = false;
   std::optional<LogIndex> successor_index_;  // The successor's last entry, once it has offered on this connection.
   LogIndex acknowledged_index_{};            // By the successor.
