@@ -41,7 +41,9 @@ struct Optimizer {
   float weight_decay = 0;
   WeightDecayMode weight_decay_mode = WeightDecayMode::kL2;  // sgd, adagrad, rowwise_adagrad
   /// Any optimizer: a push fails with kInvalidArgument if the gradient of a row, after duplicate ids are summed, has a
-  /// larger L2 norm. 0 is no limit, since a suitable one depends on the model. See docs/monitoring.md.
+  /// larger L2 norm, so that one corrupt batch cannot ruin the rows. It is off (0) because a suitable limit depends on
+  /// the model, and each replica then reads every gradient once more. Turn it on, well above the usual norms, if the
+  /// model trains continuously on unchecked data. See docs/monitoring.md and journal/training-visibility.md.
   float max_gradient_norm = 0;
 
   static Optimizer make_sgd(float learning_rate);

@@ -15,7 +15,10 @@ from chainps.errors import ArgumentTypeError, InvalidArgumentError
 class Optimizer(abc.ABC):
     """The update rule of a table. A push may override `lr`.
 
-    With `max_gradient_norm`, a push fails as a whole if the gradient of any row has a larger L2 norm.
+    With `max_gradient_norm`, a push fails as a whole if the gradient of any row has a larger L2 norm, so that one
+    corrupt batch cannot ruin the rows. It is off because a suitable limit depends on the model, and each replica then
+    reads every gradient once more. Turn it on, well above the usual norms, if the model trains continuously on
+    unchecked data. See journal/training-visibility.md.
     """
 
     lr: float = 0.01
