@@ -10,12 +10,6 @@ CheckpointDirectory::CheckpointDirectory(const std::filesystem::path& location, 
       chain_(std::make_shared<CheckpointChain>(
           path_, [](const StoredFile& file) { return open_stored_file(file); }, std::move(manifest))) {}
 
-void CheckpointDirectory::verify_ranges() const {
-  process_ranges([this](const IndexSource& take_index) {
-    while (const auto index = take_index()) std::ignore = open_range(*index);
-  });
-}
-
 void CheckpointDirectory::process_ranges(const std::function<void(const IndexSource&)>& task) const {
   distribute_indexes(get_manifest().ranges.size(), kMaxThreadCount, task);
 }

@@ -29,8 +29,6 @@ class CheckpointDirectory {
   [[nodiscard]] RangeReader open_range(size_t range_index) const {
     return chain_->add_ancestors(open_own_file(range_index));
   }
-  /// Throws unless every range has an intact copy.
-  void verify_ranges() const;
 
   /// Calls `task(take_index)` on several threads. `take_index` returns each range's index once, then nullopt.
   void process_ranges(const std::function<void(const IndexSource& take_index)>& task) const;

@@ -82,13 +82,6 @@ std::vector<ServerId> DataDirectoryOptions::list_writers(DataFileKind kind) cons
   return servers;
 }
 
-bool DataDirectoryOptions::has_saved_cluster() const {
-  return std::ranges::any_of(file_names, [](const std::string& text) {
-    const auto name = DataFileName::parse_text(text);
-    return name && name->kind == DataFileKind::kStopMarker && name->cluster != ClusterId{};
-  });
-}
-
 bool DataDirectoryOptions::has_cluster_files() const {
   return std::ranges::any_of(file_names, [](const std::string& text) {
     const auto name = DataFileName::parse_text(text);

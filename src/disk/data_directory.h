@@ -68,8 +68,6 @@ struct DataDirectoryOptions {
   /// Returns the earlier processes that have left a file of `kind`.
   [[nodiscard]] std::vector<ServerId> list_writers(DataFileKind kind) const;
   [[nodiscard]] std::vector<ServerId> list_stopped_servers() const { return list_writers(DataFileKind::kStopMarker); }
-  /// Whether one of those had adopted a map. Otherwise they saved nothing, and their markers have cluster id 0.
-  [[nodiscard]] bool has_saved_cluster() const;
   /// Whether an earlier process has left data of any cluster, by a stop or in a synced epoch.
   [[nodiscard]] bool has_cluster_files() const;
 };

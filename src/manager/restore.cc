@@ -96,13 +96,6 @@ Manifest request_restore(const ClusterFile& cluster, const RestoreOptions& optio
   return submit_restore(cluster, options).manifest;
 }
 
-void wait_for_restore(const ClusterFile& cluster, Duration timeout, const ProgressReporter& report_progress) {
-  EtcdClient etcd(cluster, timeout);
-  if (read_record<OwnerNumber>(etcd, kOwnersKey) != kOwnerDuringRestore) return;
-  const MapRecord stored = decode_stored_map(etcd.read_record(kMapKey));
-  RestoreFollower(cluster, stored.map.origin, timeout, report_progress).wait_until_finished({});
-}
-
 Manifest restore_checkpoint(const ClusterFile& cluster, const RestoreOptions& options) {
   SubmittedRestore restore = submit_restore(cluster, options);
   if (options.verifies_only) return std::move(restore.manifest);

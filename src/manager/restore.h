@@ -28,10 +28,8 @@ struct RestoreOptions {
 /// Verifies the checkpoint, and then replaces the cluster in etcd. Any earlier failure leaves the cluster unchanged.
 Manifest request_restore(const ClusterFile& cluster, const RestoreOptions& options);
 
-/// Returns once no restore is unfinished. Meanwhile it loads the files that this machine has and no server does.
-void wait_for_restore(const ClusterFile& cluster, Duration timeout, const ProgressReporter& report_progress = {});
-
-/// Both of the above. If the servers are stopped, it waits a day for their start.
+/// Does the same, and returns once the restore has finished. Meanwhile it loads the files that this machine has and no
+/// server does. If the servers are stopped, it waits a day for their start.
 Manifest restore_checkpoint(const ClusterFile& cluster, const RestoreOptions& options);
 
 }  // namespace chainps

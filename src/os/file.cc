@@ -54,11 +54,6 @@ std::string read_last_line(const std::filesystem::path& path) {
   return last_line;
 }
 
-Buffer read_file_bytes(const std::filesystem::path& path) {
-  const std::string content = read_file(path);
-  return Buffer::copy_from(std::as_bytes(std::span(content)));
-}
-
 Buffer read_file_range(const FileDescriptor& file, const std::filesystem::path& path, uint64_t offset,
                        size_t byte_count) {
   const Buffer bytes = Buffer::allocate(byte_count);

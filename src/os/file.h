@@ -54,7 +54,6 @@ FileDescriptor open_file(const std::filesystem::path& path, int flags, mode_t mo
 std::string read_file(const std::filesystem::path& path);
 /// Of a log. Returns "no output" if that is empty or missing.
 std::string read_last_line(const std::filesystem::path& path);
-Buffer read_file_bytes(const std::filesystem::path& path);
 /// Returns fewer than `byte_count` bytes only at the end of the file.
 Buffer read_file_range(const FileDescriptor& file, const std::filesystem::path& path, uint64_t offset,
                        size_t byte_count);
