@@ -249,6 +249,7 @@ def test_down_keeps_the_files_that_crashed_servers_had_synced(cluster):
     cluster.control_nodes("kill", "server-1")
     with chainps.connect(cluster.file) as client:  # Two servers acknowledge only what they have synced.
         client.create_table("item", 1, chainps.SGD(lr=1), chainps.Zeros()).push(range(1000), [[-1]] * 1000)
+    cluster.wait_for_pair_snapshots()
     cluster.control_nodes("kill", "server-0", "server-2")
     run_down(cluster, expect_success=False)
     cluster.start()
