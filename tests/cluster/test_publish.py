@@ -1,6 +1,7 @@
 """A follower of `chainps publish` has the values of the cluster."""
 
 import contextlib
+import glob
 import json
 import threading
 import time
@@ -113,7 +114,9 @@ def test_follower_equals_the_live_model_across_a_crash_a_resize_and_a_rollback(c
         assert read_model(follower) == read_model(client)
     publisher.terminate()
     assert publisher.wait(TIMEOUT_S) == 0
-    # Servers remove files in the background, and may write one of an interrupted checkpoint after its removal.
+    # Servers remove files in the background, and may write the manifest of an interrupted checkpoint after its removal.
+    pattern = "checkpoints/publish-*/range-*"  # Before Python 3.12, Path.glob() raises if the directory vanishes.
+    wait_until(lambda: not glob.glob(pattern, root_dir=cluster.data_directory))  # noqa: PTH207
     cluster.run_command("publish", "--output", output, "--count=1")
     wait_until(lambda: not list(cluster.data_directory.glob("checkpoints/publish-*")))
 
