@@ -230,9 +230,12 @@ void ThreadedFileSystem::list_directory(const std::string& path,
   submit_job(
       path,
       [names, directory = path] {
-        if (!std::filesystem::exists(directory)) return;
-        for (const auto& entry : std::filesystem::directory_iterator(directory))
-          names->push_back(entry.path().filename());
+        std::error_code error;
+        const std::filesystem::directory_iterator entries(directory, error);
+        // Checked after the failure, because on shared storage another server may remove it at any time.
+        if (error && std::filesystem::exists(directory))
+          throw std::filesystem::filesystem_error("cannot list the directory", directory, error);
+        for (const auto& entry : entries) names->push_back(entry.path().filename());
         std::ranges::sort(*names);
       },
       [names, callback = std::move(callback)](const Status& status) { callback(status, std::move(*names)); });
