@@ -57,3 +57,15 @@ catch-up took 8.8, 8.5 and 9.8 s against 4.4, 9.1 and 6.2, and the limited copy 
 
 The goal is out of reach while a repair takes 2 s: four servers carry 80% of the
 capacity of six meanwhile, so the backlog is at least 0.3 s when the repair ends, and needs over a second more. A joiner that served as a gateway would restore part of that capacity.
+
+## A third measurement
+
+**The slower catch-up did not recur.** The same command on an idle Zen 3 machine, in three alternating runs without a violation, and with no change made for this case:
+
+| | 3d58bc7 | b59aa1ed |
+|---|---|---|
+| Catch-up, s | 4.8, 4.7, 3.1 | 4.0, 4.5, 3.4 |
+| Repair, s | 2.2, 2.0, 1.7 | 2.2, 2.0, 1.9 |
+| Server CPU per pair, us | 78, 73, 70 | 75, 75, 74 |
+
+So 3d58bc7 also varies from 3 to 5 s. A source's [export](row-creation.md#exporting) has since become cheaper, but still costs three times as much per row as in 3d58bc7.

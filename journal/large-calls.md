@@ -109,3 +109,4 @@ An earlier series of 9 pairs, before both changes and on a busier machine, range
 
 **So small steps are up to 13% slower**, and I have not found why: planning and building are 22 us of the client's 500. The worst case was width 1,024, with 1.62 times
 the client CPU. Its push of 2.1 MB moved the connections to helper threads, because pushes had their own threshold of 2 MiB. Both now use `kMinLargeCallBytes`.
+Some of the causes were [found later](small-calls.md).

@@ -4,6 +4,18 @@
 
 Against 3d58bc7, the [partitioned store](row-partitions.md) was slower at creating rows, at exporting them for a copy, and at requests with many tables.
 
+Before the changes below, three alternating runs of `workload_matrix.py` on an idle Zen 3 machine gave these medians, with four variants at a time on eight cores each.
+**They were not repeated afterwards, so the gains below are of the store alone.**
+
+| Server CPU per pair, us | 3d58bc7 | b59aa1ed | Ratio |
+|---|---|---|---|
+| `narrow_1`; `narrow_8`; `growing` | 541; 664; 88 | 617; 740; 93 | 1.14; 1.11; 1.06 |
+| `tables_32`; `tables_320`; `mixed` | 94; 751; 245 | 107; 905; 273 | 1.13; 1.20; 1.12 |
+| `default`; `rows_4`; `ranges_64` | 74; 45; 59 | 77; 43; 68 | 1.04; 0.97; 1.15 |
+| `workers_1`; `workers_1_wide`; `workers_1_disk` | 244; 116; 1,077 | 260; 124; 1,190 | 1.06; 1.06; 1.10 |
+
+The ranges of the runs overlap in the last two rows and for `growing`, except for `workers_1_wide`.
+
 ## Method
 
 The virtual machine had no hardware counters, and a load average of 90 to 190. So each build of the store was a shared library, and all took turns of
@@ -12,7 +24,7 @@ by 20% between series, so only the cells of one row are comparable. The processo
 
 ## Creating a row
 
-Three tables grow to millions of rows. About 10 to 40% of the ids exist already.
+Three tables grow to millions of rows. On average, about one id in eight exists already.
 
 | `apply_fragment` | 3d58bc7 | Before | Changes 1 to 3 | And 4 | And 5 |
 |---|---|---|---|---|---|
@@ -64,5 +76,5 @@ So a copy costs less in total than in 3d58bc7, but more at its source, which mus
 
 ## The standard step
 
-These changes take 13% from an update of 32 cold rows, and 5% from a read. Nothing else was found. In a saturated server the kernel has 46% of the samples, the cipher 12%,
+These changes take about 10% from an update of 32 cold rows, and 5% from a read. Nothing else was found. In a saturated server the kernel has 46% of the samples, the cipher 12%,
 row lookups 12%, and misses on the state of clients and connections 13%. `glibc.malloc.hugetlb=1` left that last share unchanged (13.5% against 13.3%).
