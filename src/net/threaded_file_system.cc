@@ -232,8 +232,8 @@ void ThreadedFileSystem::list_directory(const std::string& path,
       [names, directory = path] {
         std::error_code error;
         const std::filesystem::directory_iterator entries(directory, error);
-        // Checked after the failure, because on shared storage another server may remove it at any time.
-        if (error && std::filesystem::exists(directory))
+        // On shared storage, another server may create or remove it at any time.
+        if (error && error != std::errc::no_such_file_or_directory && std::filesystem::exists(directory))
           throw std::filesystem::filesystem_error("cannot list the directory", directory, error);
         for (const auto& entry : entries) names->push_back(entry.path().filename());
         std::ranges::sort(*names);
