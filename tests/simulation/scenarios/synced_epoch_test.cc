@@ -283,6 +283,41 @@ TEST(SyncedEpoch, TheRangeIsReportedLostIfBothSnapshotsAreTruncated) {
   EXPECT_TRUE(scenario.cluster.has_reported_loss());
 }
 
+/// Ends with two members that have snapshots, and a joiner that has dropped its former replica.
+void return_tail_as_joiner(Scenario& scenario) {
+  SimulatedServer& paused = evict_tail(scenario);
+  scenario.wait_until("the snapshots", [&] { return has_synced_snapshots(scenario); });
+  scenario.train_for(500ms);
+  scenario.hold_frames(match_frames(FrameType::kStreamEnd));
+  paused.resume();
+  scenario.wait_until("the joiner", [&] { return scenario.get_range().has_joiner(paused.info.id); });
+}
+
+// Expected failure: the crashes before a rebuild count until three members have snapshots.
+TEST(SyncedEpoch, TwoCrashesSoonAfterARebuildAreNoLoss) {
+  for (const bool has_rebuild : {false, true}) {
+    Scenario scenario(kSlowSnapshotOptions, /*seed=*/1, /*is_traced=*/false);
+    scenario.start();
+    if (has_rebuild) {
+      SimulatedServer& paused = evict_tail(scenario);
+      scenario.wait_until("the snapshots", [&] { return has_synced_snapshots(scenario); });
+      scenario.crash_members();
+      scenario.train_for(1s);
+      restore_power(scenario.cluster);
+      paused.resume();
+      scenario.wait_until("three members", [&] { return scenario.get_range().members.size() == 3; });
+    }
+    return_tail_as_joiner(scenario);
+    scenario.crash_members();
+    if (has_rebuild) {
+      EXPECT_THROW(scenario.train_for(10s), Violation);
+    } else {
+      scenario.train_for(10s);
+    }
+    EXPECT_EQ(scenario.cluster.has_reported_loss(), has_rebuild);
+  }
+}
+
 TEST(SyncedEpoch, RestartedManagersRefuseAnOldDirectoryBesideAnEmptyOne) {
   for (const Durability durability : {Durability::kMemory, Durability::kDisk}) {
     SimulationOptions options = kOneChainOptions;
