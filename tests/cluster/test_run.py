@@ -1,8 +1,10 @@
 """`chainps run` with a loopback address for each host. slurm_checks.py runs it under a real Slurm."""
 
 import os
+import re
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 from harness import TIMEOUT_S, get_error, kill_processes, list_pids, run_chainps, wait_until
@@ -71,8 +73,10 @@ def test_job_continues_on_other_hosts_and_ends_with_a_checkpoint(job):
     job.finish_workers()
     assert job.wait_for_exit_codes() == [0] * 5
     assert [job.list_lost_step_counts(rank) for rank in range(5)] == [[0, 0], [0, 0], [0, 0], [0], []]
-    assert "the final checkpoint is" in job.tasks[0].log_file.read_text()
-    assert len(list(job.run_directory.glob("checkpoints/*/manifest"))) <= 2
+    (location,) = re.findall('the final checkpoint is "(.*)"', job.tasks[0].log_file.read_text())
+    assert (checkpoint := Path(location)).parent == job.run_directory / "checkpoints"
+    assert (checkpoint / "manifest.chainps").exists()
+    job.wait_until_listed(checkpoint)
     assert not list(job.directory.glob("chainps-etcd-*"))
 
 
