@@ -57,7 +57,10 @@ def test_checkpoint_has_the_model_of_the_stop_before_its_files_are_removed(names
     steps = restart_trained_cluster(cluster, tmp_path / "checkpoints")
     wait_until_syncing_has_ended(cluster)
     cluster.restart_nodes(*cluster.servers)
-    status = cluster.wait_for_status(lambda status: all(entry["lost"] for entry in status["ranges"]))
+    # The managers that have not taken the checkpoint report it only after their next poll of the catalog.
+    status = cluster.wait_for_status(
+        lambda status: "checkpoint" in status and all(entry["lost"] for entry in status["ranges"])
+    )
     run_chainps("restore", status["checkpoint"]["directory"], "--cluster", cluster.source_file)
     assert (check_counts(cluster) >= steps).all()
 
