@@ -181,7 +181,10 @@ def test_wrong_options_are_named(cluster, name):
 
 
 def list_rendezvous_names():
-    inodes = {os.path.realpath(path).rpartition("[")[2].rstrip("]") for path in Path("/proc/self/fd").iterdir()}
+    inodes = set()
+    for path in Path("/proc/self/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):  # Another thread has closed the descriptor.
+            inodes.add(path.readlink().name.rpartition("[")[2].rstrip("]"))
     entries = [line.split() for line in Path("/proc/net/unix").read_text().splitlines()]
     return {entry[-1][1:] for entry in entries if entry[6] in inodes and entry[-1].startswith("@chainps/")}
 
