@@ -73,8 +73,8 @@ def test_job_continues_on_other_hosts_and_ends_with_a_checkpoint(job):
     job.finish_workers()
     assert job.wait_for_exit_codes() == [0] * 5
     assert [job.list_lost_step_counts(rank) for rank in range(5)] == [[0, 0], [0, 0], [0, 0], [0], []]
-    (location,) = re.findall('the final checkpoint is "(.*)"', job.tasks[0].log_file.read_text())
-    assert (checkpoint := Path(location)).parent == job.run_directory / "checkpoints"
+    (checkpoint,) = map(Path, re.findall('the final checkpoint is "(.*)"', job.tasks[0].log_file.read_text()))
+    assert checkpoint.parent == job.run_directory / "checkpoints"
     assert (checkpoint / "manifest.chainps").exists()
     job.wait_until_listed(checkpoint)
     assert not list(job.directory.glob("chainps-etcd-*"))
