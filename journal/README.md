@@ -135,6 +135,7 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [Thirty minutes of random faults](soak.md)
 - [Independent audit](audit.md)
 - [Contradictions between the documents](documentation-contradictions.md)
+- [Tests that fail now and then](intermittent-tests.md)
 - [Build time](build-time.md)
 - [Leads on the control plane](leads-control-plane.md)
 - [Leads about servers that led to no change](leads-servers.md)
