@@ -85,8 +85,9 @@ def test_status_shows_a_failing_periodic_checkpoint(namespace_cluster):
     cluster.wait_for_status(lambda status: status.get("checkpoint") and status["checkpoint_error"] is None)
     host = cluster.hosts["server-1"]
     host.run_command("mount", "-t", "tmpfs", "-o", "ro", "tmpfs", host.directory / "volume")
-    status = cluster.wait_for_status(lambda status: status["checkpoint_error"])
-    assert "server-1" in status["checkpoint_error"] and "Read-only" in status["checkpoint_error"]
+    # A checkpoint that was running at the time of the mount may fail with another error.
+    status = cluster.wait_for_status(lambda status: "Read-only" in (status["checkpoint_error"] or ""))
+    assert "server-1" in status["checkpoint_error"]
     assert status["healthy"]
     wait_until(lambda: "the last periodic checkpoint failed" in cluster.run_command("status").stdout)
     wait_until(lambda: read_metrics("manager-0:7101")["chainps_checkpoint_failed"] == 1)

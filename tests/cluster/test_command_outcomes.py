@@ -63,7 +63,7 @@ def test_status_is_not_healthy_during_an_unfinished_restore(namespace_cluster, t
         lambda status: status["ranges"] and not any(entry["stall_reason"] for entry in status["ranges"])
     )
     assert not status["healthy"]
-    assert "restore of a checkpoint has not finished" in cluster.run_command("status").stdout
+    wait_until(lambda: "restore of a checkpoint has not finished" in cluster.run_command("status").stdout)
     with pytest.raises(chainps.TimeoutError, match="restore"):
         chainps.connect(cluster.file, timeout=2)
     run_chainps("restore", location, "--cluster", cluster.source_file, cwd=cluster.hosts["client"].directory)

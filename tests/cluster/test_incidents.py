@@ -41,7 +41,7 @@ def test_pause_is_explained(cluster):
         table = client.create_table("item", 4)
         cluster.control_nodes("pause", "server-1")
         table.push(np.arange(1000), np.ones((1000, 4)))
-    assert "server-1 is out of service: it was evicted (" in cluster.run_command("status").stdout
+    wait_until(lambda: "server-1 is out of service: it was evicted (" in cluster.run_command("status").stdout)
     time.sleep(0.2)  # Makes the pause long enough for the server to log it.
     cluster.control_nodes("resume", "server-1")
 
