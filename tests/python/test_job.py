@@ -208,6 +208,8 @@ def test_misuse_is_refused(cluster, client, name):
     with cluster.connect(name) as client:
         with pytest.raises(TypeError, match=r"objects\['step'\] must have state_dict"):
             resume(client, {"step": 3})
+        with pytest.raises(ValueError, match=r"name must not be '\.tables'"):
+            resume(client, {}, name=".tables")
         job = resume(client, {"tower": Counters()})
         with pytest.raises(TypeError, match="instead of a DataLoader"):
             job.iterate_batches(DataLoader(BATCHES))

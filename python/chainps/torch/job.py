@@ -33,6 +33,7 @@ from chainps.torch.jobs.stream import ReadShard, Stream, open_stream
 from chainps.torch.load_policy import is_keeping_rows
 from chainps.torch.parameter import ServerParameter, list_live_parameters, select_server_parameters
 from chainps.torch.ranks import find_wrapper_group
+from chainps.torch.server_tables.record import SYSTEM_TABLE_NAME
 from chainps.torch.server_tables.trainers import count_other_trainers
 from chainps.torch.server_tables.writes import forget_loaded_state
 
@@ -110,6 +111,8 @@ class Job:
         if len(set(self._ranks.gather_values((client.worker_id, getattr(client, "local_rank", 0))))) < len(workers):
             raise InvalidArgumentError(f"each rank must have its own worker_id, got {self._worker_ids!r:.200}")
         self.name = self._worker_ids[0] if name is None else convert_string("name", name)
+        if JOB_PREFIX + self.name == SYSTEM_TABLE_NAME:
+            raise InvalidArgumentError(f"name must not be {self.name!r}, which is reserved for the tables' records")
         self._has_default_name = name is None
         self._end_abandoned_batches()
 

@@ -23,7 +23,7 @@ _Result = TypeVar("_Result")
 # The prefix keeps it out of exports. A row's id is `table id << 32 | index`, and each value is one byte, which survives
 # bfloat16. Any worker assigns CLAIM_ROW, ORIGIN_ROW and the trainers' rows, each of which holds one 64-bit integer.
 # So does each worker's step mark. Only the holder of the table's initializer session writes the others.
-_TABLE_NAME = "chainps.job/.tables"
+SYSTEM_TABLE_NAME = "chainps.job/.tables"
 _ROW_BYTES = 32
 _HEADER_ROW, CLAIM_ROW, ORIGIN_ROW, _PLACEHOLDER_ROW, _TRAINER_ROW, _SIGNATURE_ROW = 0, 1, 2, 3, 64, 128
 _TRAINER_ROW_COUNT = _SIGNATURE_ROW - _TRAINER_ROW
@@ -132,7 +132,7 @@ def write_records(client: Client, fields: Mapping[Table, Fields], pushes: Iterab
 def open_system_table(client: Client) -> _native.Table:
     """A module's constructor calls it, so that training needs no manager."""
     if client not in _system_tables:
-        _system_tables[client] = client.create_table(_TABLE_NAME, _ROW_BYTES)._native
+        _system_tables[client] = client.create_table(SYSTEM_TABLE_NAME, _ROW_BYTES)._native
     return _system_tables[client]
 
 
