@@ -134,6 +134,7 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [Generated PyTorch programs with crashes](generated-pytorch-programs.md)
 - [Thirty minutes of random faults](soak.md)
 - [Independent audit](audit.md)
+- [The promises, checked on real processes](promise-check.md)
 - [Contradictions between the documents](documentation-contradictions.md)
 - [Tests that fail now and then](intermittent-tests.md)
 - [Build time](build-time.md)
