@@ -95,6 +95,7 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [The cost of the fixes on the standard workload](fix-costs-standard-workload.md)
 - [The cost of the lifecycle changes on the standard workload](lifecycle-costs-standard-workload.md)
 - [Performance figures from the development of 0.4.0](earlier-performance.md)
+- [Comparing 0.4.0 with 0.3.0 and 0.1.0](release-comparison.md)
 
 ## Many machines and workers
 
@@ -132,7 +133,7 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [Deterministic simulation](simulator.md)
 - [Checking every update at full load](bench-checker.md)
 - [Generated PyTorch programs with crashes](generated-pytorch-programs.md)
-- [Thirty minutes of random faults](soak.md)
+- [Soak tests with random faults](soak.md)
 - [Independent audit](audit.md)
 - [The promises, checked on real processes](promise-check.md)
 - [Contradictions between the documents](documentation-contradictions.md)

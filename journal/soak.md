@@ -31,3 +31,30 @@ stopped.
 One run of 18f82de with the same 242 faults had no violation and no eviction without a fault, and completed all but 9 steps. Push p99
 outside the 2 s after each fault was 41 ms (p50 4.1, p99.9 710), and the longest call 1.18 s. Builds and simulations shared the machine
 during parts of it. The tail is probably the backlog after double faults, when sole members saturate their two threads.
+
+## An hour with churning ids
+
+    ./dev run python benchmarks/soak.py OUTPUT_DIRECTORY
+
+One run of a4a3855 with TLS on four cores of a busy 32-core machine: five servers, a spare, 16 workers, and 40,000 new ids a second that expire after 5 s.
+It had 59 crashes with restarts, 80 pauses and 60 drains. A restart would hide a leak, so server-0 and manager-0 are never hit. The run precedes the later
+changes to row creation and to the recovery of the map.
+
+All 288,000 steps completed without a violation, and the longest call took 0.94 s. Every push is checked in the table without expiry. In the other, lost
+updates show only in rows that were never idle for 5 s, and new ids are sampled.
+
+| Each sixth of the incidents | 1 | 2 | 3 | 4 | 5 | 6 | Last over first |
+|---|---|---|---|---|---|---|---|
+| All servers, MiB | 1,428 | 1,426 | 1,442 | 1,448 | 1,452 | 1,454 | 1.02 |
+| server-0, MiB | 255 | 266 | 264 | 270 | 272 | 270 | 1.06 |
+| manager-0, MiB | 20.9 | 21.8 | 22.0 | 22.1 | 22.9 | 23.0 | 1.10 |
+| Three etcd members, MiB | 214 | 271 | 261 | 326 | 336 | 315 | **1.47** |
+| Push p99, ms | 20.5 | 34.2 | 20.2 | 32.1 | 26.1 | 26.5 | **1.29** |
+| The same between incidents | 10.2 | 11.8 | 10.1 | 10.7 | 9.7 | 15.6 | **1.53** |
+
+**The aim of at most 10% drift is met for the servers' memory, and missed for p99 and etcd.** The overall p99 has no trend, but varies by more than 10% with the
+faults drawn. Between incidents, p99 per two minutes stayed between 7 and 14 ms for 56 minutes, and was then 18 and 40 ms. The whole test suite started on all cores
+about two minutes before the end, which probably explains the last figure; a run on a quiet machine has not confirmed it.
+
+An etcd member had 43 MiB of anonymous memory at an age of 200 s, and 120 MiB at 1,700 s, with a database of 1.4 MB. Its Raft log, whose entries hold whole maps,
+is the likely cause. `--snapshot-count` should bound that, but this run did not show the bound.
