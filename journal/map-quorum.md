@@ -85,3 +85,16 @@ no longer listed it, and the checker took the same loss for a false one. The che
 
 The new maps changed every seed's schedule, and 20,000 seeds no longer caught the seeded bug `merge_forgets_commits`. A unit test now does.
 `CatchUp.APausedMemberReturnsWithoutACopy` needed twice the rows: its replay log outgrew them on 4 of 60 seeds, and on 1 of 60 without the voters.
+
+## Random incidents
+
+Three runs of `benchmarks/random_incidents.py` shared a machine with the whole test suite, at a load of 50 to 120. None of the 500 incidents needed an operator, and
+every pull had the expected values. The clusters had disk durability in 166 of them. A Slurm job also resumed after a repaired node failure and a requeue, in one run.
+
+| Incident | Count | Longest step, median | Maximum |
+|---|---:|---:|---:|
+| A zone loses power, with its manager | 103 | 0.39 s | 1.12 s |
+| A manager and a server lose power after a pause | 95 | 0.31 s | 1.14 s |
+| Two or three managers and a server lose power | 88 | 2.65 s | 4.09 s |
+| SIGTERM to two to six servers | 98 | 0.57 s | 3.04 s |
+| A partition of up to 4 s | 116 | 0.71 s | 4.20 s |

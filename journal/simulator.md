@@ -204,3 +204,16 @@ Each fix was applied to that commit, where its seeds then pass.
 | 140321874, 140441240 | A heartbeat that waited for its connection reported a worker that had reconnected meanwhile | Such a heartbeat carries no expiry report. The checker is unchanged |
 | 140631603 | The simulated operator emptied two directories of a range, and omitted the `remove` that `status` asks for | It sends that command if a range with two emptied directories still waits after 5 s. Sending it for every emptied directory, the first attempt, would have hidden stalls |
 | 140559047 | A server had returned without its data, and its new process had a false crash verdict. A verdict is withdrawn only by adopting a map, and a recovery sends none, so that process never counted | A connected process counts, whatever its verdict |
+
+## A sweep with the voters
+
+On 4c7f7e86, 5 of the 364,000 seeds from 5,300,000,000 failed. A million were planned, but a seed took about 45 ms, on cores that the tests shared.
+No checker of values failed, but each seed ends at its first violation. None of the five is fixed.
+
+| Seed | Finding |
+|---|---|
+| 5300065651 | Two crashes soon after a rebuild were reported as a loss, because the two before it still counted. With that check disabled, the range returns with every push. `SyncedEpoch.TwoCrashesSoonAfterARebuildAreNoLoss` reproduces it |
+| 5300075438 | The same report after two crashes and a false verdict that was never withdrawn. The range likewise returns |
+| 5300284228 | Three of four voters lost power, so the range waited as designed. The rebuild's source had stopped, so `status` omitted its advice, and the simulated operator did nothing. [patches/voter-advice.patch](patches/voter-advice.patch) makes the seed pass, and has no other test |
+| 5300319629 | A range with one replica was lost. A large push then got `RETRY` from two other ranges without end, instead of `kDataLoss`. It probably waits behind a staged push that no recovery can decide |
+| 5300286758 | After a range was lost, a server that resumed from a pause reported a connected anonymous worker as expired. The cause is unknown |
