@@ -27,7 +27,7 @@ The first run of f4277d6 was far slower than the others. Memory that the host ha
 The host withheld 15, 59 and 3 CPU seconds from the runs of 0.3.0, and 20, 8 and 3 from those of e4f0f99, out of about 3,200. The second run of 0.3.0 is therefore too slow,
 and the third round is the cleanest. In it, e4f0f99 used 9% more server CPU per pair on the standard workload, and had 10% more capacity.
 
-These regressions appeared in all three rounds, and their causes were not examined:
+These regressions appeared in all three rounds, and most of their causes were not examined:
 
 | | 0.3.0 | e4f0f99 |
 |---|---|---|
@@ -35,5 +35,8 @@ These regressions appeared in all three rounds, and their causes were not examin
 | `EmbeddingCollection`, batch of 512, ms | 12.1, 12.1, 11.3 | 14.1, 14.8, 12.0 |
 | The same with `prefetch` | 9.6, 9.9, 9.2 | 12.4, 12.0, 10.6 |
 | Restore of 4 GB, s | 4.3, 4.1, 4.5 | 5.5, 5.6, 5.2 |
+
+A profile of the PyTorch step with a batch of 512 shows no single cause. It makes 9,813 Python calls with an `EmbeddingCollection` against 8,280, and 10,479 with separate
+modules against 8,865, spread over the conversion of inputs, the record of trainers and the accumulation of gradients.
 
 `many_sessions.py servers` (256 servers and 10,000 sessions on one machine, commit 4a366a4) did not finish within the 70 s that it was given, in three attempts, so it has no figure.

@@ -208,12 +208,12 @@ Each fix was applied to that commit, where its seeds then pass.
 ## A sweep with the voters
 
 On 4c7f7e86, 5 of the 364,000 seeds from 5,300,000,000 failed. A million were planned, but a seed took about 45 ms, on cores that the tests shared.
-No checker of values failed, but each seed ends at its first violation. None of the five is fixed.
+No checker of values failed, but each seed ends at its first violation. Only the third is fixed.
 
 | Seed | Finding |
 |---|---|
 | 5300065651 | Two crashes soon after a rebuild were reported as a loss, because the two before it still counted. With that check disabled, the range returns with every push. `SyncedEpoch.TwoCrashesSoonAfterARebuildAreNoLoss` reproduces it |
 | 5300075438 | The same report after two crashes and a false verdict that was never withdrawn. The range likewise returns |
-| 5300284228 | Three of four voters lost power, so the range waited as designed. The rebuild's source had stopped, so `status` omitted its advice, and the simulated operator did nothing. [patches/voter-advice.patch](patches/voter-advice.patch) makes the seed pass, and has no other test |
+| 5300284228 | Three of four voters lost power, so the range waited as designed. The rebuild's source had stopped, so `status` omitted its advice, and the simulated operator did nothing. The advice now depends on the rebuild's target alone. The seed passes, and there is no other test |
 | 5300319629 | A range with one replica was lost. A large push then got `RETRY` from two other ranges without end, instead of `kDataLoss`. It probably waits behind a staged push that no recovery can decide |
-| 5300286758 | After a range was lost, a server that resumed from a pause reported a connected anonymous worker as expired. The cause is unknown |
+| 5300286758 | After a range was lost, a server that resumed from a pause reported a connected anonymous worker as expired. The worker's hello arrived 0.15 ms after the resume, and the report left 44 ms later. Probably it was built in between and then held, as the pacing of heartbeats allows |

@@ -207,7 +207,8 @@ StatusResponse describe_cluster(const ClusterMap& map, const ServerViews& server
     if (std::exchange(range.is_lost, false)) range.is_lost = !may_be_recovered(map, range, stored_replicas);
     std::string reason = describe_stall(map, range, servers, stored_replicas, settings.failure_timeout, now);
     const bool has_member = std::ranges::any_of(range.members, std::bind_front(&ClusterMap::is_available, &map));
-    if (!reason.empty() && !awaited_voters.empty() && (has_member || is_rebuild_running(map, range))) {
+    const bool has_rebuild_target = range.rebuild && map.is_available(range.rebuild->target);
+    if (!reason.empty() && !awaited_voters.empty() && (has_member || has_rebuild_target)) {
       reason = "all servers but one have failed at once; start another on its data directory. If they are gone: " +
                format_removal_command(awaited_voters);
     }
