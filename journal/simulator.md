@@ -217,3 +217,6 @@ No checker of values failed, but each seed ends at its first violation. Only the
 | 5300284228 | Three of four voters lost power, so the range waited as designed. The rebuild's source had stopped, so `status` omitted its advice, and the simulated operator did nothing. The advice now depends on the rebuild's target alone. The seed passes, and there is no other test |
 | 5300319629 | A range with one replica was lost. A large push then got `RETRY` from two other ranges without end, instead of `kDataLoss`. It probably waits behind a staged push that no recovery can decide |
 | 5300286758 | After a range was lost, a server that resumed from a pause reported a connected anonymous worker as expired. The worker's hello arrived 0.15 ms after the resume, and the report left 44 ms later. Probably it was built in between and then held, as the pacing of heartbeats allows |
+
+On ab18c20b, which has that fix, one of another 355,000 seeds from 5,400,000,000 failed. Seed 5400180003 also reports a loss that the checker does not excuse, after
+18 power cuts of all or several servers in 36 s. It was not diagnosed.
