@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(chainps VERSION 0.4.0 LANGUAGES CXX)
+project(chainps VERSION 0.4.1 LANGUAGES CXX)
 
 option(CHAINPS_BUILD_TESTS "Build the C++ tests" OFF)
 option(CHAINPS_BUILD_FUZZERS "Include the libFuzzer targets, which require Clang, in the tests" OFF)

@@ -149,11 +149,13 @@ run_fuzzers() {
   ((failure_count == 0)) || exit_with_error "$failure_count fuzzers failed"
 }
 
-# Copies more than 4 GiB, then makes the largest calls in a network namespace whose links share 1 Gbit/s.
+# Copies more than 4 GiB, then makes the largest calls in a network namespace whose links share 1 Gbit/s. Then runs
+# the Python tests marked "large", one at a time.
 run_large_tests() {
   build_targets release api_test
   api_test --gtest_also_run_disabled_tests --gtest_filter='LargeCallTest.DISABLED_*'
   unshare --map-root-user --net sh -ec 'ip link set lo up
     tc qdisc add dev lo root tbf rate 1gbit burst 1mb latency 20ms
     api_test --gtest_filter="LargeCallTest.*"'
+  run_pytest "$root/tests" -m large --numprocesses 0
 }

@@ -14,9 +14,9 @@ inline constexpr uint32_t kBaseProtocolVersion = 4;
 
 #ifdef CHAINPS_TEST_HOOKS
 /// This build acts as the next release in the tests of rolling upgrades. See ServerInfo::added_field.
-inline constexpr uint32_t kProtocolVersion = 5;
+inline constexpr uint32_t kProtocolVersion = 6;
 #else
-inline constexpr uint32_t kProtocolVersion = 4;
+inline constexpr uint32_t kProtocolVersion = 5;
 #endif
 
 /// The oldest version of a peer: that of the previous release.

@@ -59,7 +59,7 @@ struct ServerInfo {
 #ifdef CHAINPS_TEST_HOOKS
   std::string added_field;  // Stands for a field of the next protocol version, in heartbeats, maps and files.
 
-  static constexpr std::array kEarlierFieldCounts = {9, 10, 12, 16};
+  static constexpr std::array kEarlierFieldCounts = {9, 10, 12, 16, 16};
 #else
   static constexpr std::array kEarlierFieldCounts = {9, 10, 12};
 #endif

@@ -123,7 +123,7 @@ class ServerProcess::State {
     info.protocol_version = kProtocolVersion;
     info.release = get_release_name();
 #ifdef CHAINPS_TEST_HOOKS
-    static_assert(get_stored_field_count<ServerInfo>(kBaseProtocolVersion) + 1 == boost::pfr::tuple_size_v<ServerInfo>,
+    static_assert(get_stored_field_count<ServerInfo>(kProtocolVersion - 1) + 1 == boost::pfr::tuple_size_v<ServerInfo>,
                   "kEarlierFieldCounts must leave only added_field to the next version");
     info.added_field = "value of the added field";
 #endif

@@ -14,7 +14,7 @@ from test_manager_restarts import configure_with_probes, read_probe, stop_in_ord
 
 OLD_BUILD = "chainps"
 ADDED_FIELD = b"value of the added field"
-OLD_BUILD_ERROR = "the cluster uses protocol version 5, but this node has version 4"
+OLD_BUILD_ERROR = "the cluster uses protocol version 6, but this node has version 5"
 RANKS = range(2)
 
 
@@ -86,11 +86,11 @@ def test_training_continues_through_an_upgrade_a_rollback_and_a_finalization(nam
     mixed.replace_nodes([managers[0], *servers[:2]], new_build)
     mixed.crash_server(servers[0])
     mixed.crash_server(servers[3])
-    mixed.wait_for_output(["upgrade"], r"(?s)version: 4\n.*can be rolled back.*client: 4\n.*server-1 +serving +\S+ +5")
-    mixed.wait_for_output(["upgrade", "--finalize"], "manager at manager-1:7100 has protocol version 4, expected 5")
+    mixed.wait_for_output(["upgrade"], r"(?s)version: 5\n.*can be rolled back.*client: 5\n.*server-1 +serving +\S+ +6")
+    mixed.wait_for_output(["upgrade", "--finalize"], "manager at manager-1:7100 has protocol version 5, expected 6")
     mixed.replace_nodes(managers[1:], new_build)
     mixed.wait_for_output(
-        ["upgrade", "--finalize"], "do not have protocol version 5, so upgrade them first: .*server-2"
+        ["upgrade", "--finalize"], "do not have protocol version 6, so upgrade them first: .*server-2"
     )
     mixed.replace_nodes(servers[2:], new_build)
     assert not mixed.is_added_field_in_etcd() and not mixed.is_added_field_in_files(servers)
@@ -99,7 +99,7 @@ def test_training_continues_through_an_upgrade_a_rollback_and_a_finalization(nam
     mixed.wait_for_output(["verify"], "All replicas are identical")
 
     mixed.replace_nodes([*servers, *managers], new_build)
-    mixed.wait_for_output(["upgrade", "--finalize"], "Protocol version 5 is active")
+    mixed.wait_for_output(["upgrade", "--finalize"], "Protocol version 6 is active")
     mixed.crash_server(servers[1])
     assert mixed.is_added_field_in_etcd()
     wait_until(lambda: mixed.is_added_field_in_files(servers[:1]))

@@ -190,7 +190,8 @@ SimulatedServer& Cluster::start_server(Host& host, const std::string& address, b
                   .name = options_.has_explicit_names ? "named-" + address : address,
                   .address = address,
                   .thread_count = static_cast<uint32_t>(random.draw_integer(1, options_.max_thread_count)),
-                  .starts_as_spare = is_spare};
+                  .starts_as_spare = is_spare,
+                  .protocol_version = kProtocolVersion};
   if (options_.failure_domain_count > 0) {
     info.failure_domain = fmt::format("rack{}", random.draw_integer(1, options_.failure_domain_count));
   }
