@@ -13,7 +13,8 @@ constexpr size_t kMaxDefaultThreadCount = 8;
 }  // namespace
 
 EventLoopThread::EventLoopThread(const Credentials& credentials, size_t thread_count)
-    : loop_(std::make_shared<EventLoop>(
+    : secret_(credentials.secret),
+      loop_(std::make_shared<EventLoop>(
           Credentials{.secret = credentials.secret, .encryption = credentials.encryption, .is_worker = true})) {
   if (thread_count == 0) thread_count = std::min(count_usable_cores(), kMaxDefaultThreadCount);
   std::unique_ptr<ThreadedTransport> transport;

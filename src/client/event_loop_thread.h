@@ -23,12 +23,14 @@ class EventLoopThread {
   [[nodiscard]] Transport& get_transport() const { return *transport_; }
   /// For the copies of large calls. Null if they have one thread.
   [[nodiscard]] ThreadPool* get_pool() const { return pool_.get(); }
+  [[nodiscard]] const Secret& get_secret() const { return secret_; }
   [[nodiscard]] bool is_current_thread() const { return thread_->get_id() == std::this_thread::get_id(); }
   /// True in a forked child, where the thread does not exist.
   [[nodiscard]] bool is_inherited() const { return getpid() != process_id_; }
 
  private:
   pid_t process_id_ = getpid();
+  Secret secret_;
   std::shared_ptr<EventLoop> loop_;
   Transport* transport_ = loop_.get();  // The thread owns it.
   std::unique_ptr<ThreadPool> pool_;

@@ -143,7 +143,8 @@ void check_shared_session_options(const ClientOptions& options) {
 std::unique_ptr<SessionBackend> open_shared_session(const EventLoopThread& io_thread, const SessionOptions& options,
                                                     uint32_t rank_count, uint32_t local_rank,
                                                     Completion open_completion) {
-  const HostThreads threads{io_thread.get_loop(), io_thread.get_transport(), io_thread.get_pool()};
+  const HostThreads threads{io_thread.get_loop(), io_thread.get_transport(), io_thread.get_pool(),
+                            io_thread.get_secret()};
   return std::make_unique<SharedBackend>(threads, options, rank_count, local_rank, std::move(open_completion));
 }
 

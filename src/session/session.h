@@ -45,6 +45,8 @@ class Session {
   /// The last acknowledged push, of this process or an earlier one.
   [[nodiscard]] const Commit& get_commit() const { return router_->get_commit(); }
   [[nodiscard]] WorkerId get_worker() const { return worker_; }
+  /// Not kOk once the session refuses all calls.
+  [[nodiscard]] const Status& get_stop_reason() const { return stop_reason_; }
   [[nodiscard]] ClusterId get_cluster_id() const { return router_->get_routes().get_map().cluster_id; }
   /// The argument of build_push() and plan_pull().
   [[nodiscard]] const std::shared_ptr<const RangeIndex>& get_range_index() const {

@@ -31,6 +31,15 @@ struct alignas(cmsghdr) DescriptorControl {
   std::array<std::byte, CMSG_SPACE(sizeof(int))> bytes{};
 };
 
+/// `get_address` is getsockname or getpeername.
+std::string read_socket_name(int descriptor, int (*get_address)(int, sockaddr*, socklen_t*)) {
+  sockaddr_un address{};
+  socklen_t size = sizeof(address);
+  if (get_address(descriptor, reinterpret_cast<sockaddr*>(&address), &size) != 0)
+    throw_errno("cannot read the name of a Unix socket");
+  return {&address.sun_path[0], std::min<size_t>(size, sizeof(address)) - offsetof(sockaddr_un, sun_path)};
+}
+
 }  // namespace
 
 LocalSocket LocalSocket::create_socket() {
@@ -52,6 +61,9 @@ LocalSocket LocalSocket::listen_on(const std::string& name) {
 LocalSocket LocalSocket::connect_to(const std::string& name) {
   LocalSocket result = create_socket();
   const AbstractAddress address(name);
+  // An address without a name selects an unused one.
+  if (bind(result.descriptor_, address.get_pointer(), sizeof(sa_family_t)) != 0)
+    throw_errno("cannot bind a Unix socket");
   if (connect(result.descriptor_, address.get_pointer(), address.size) == 0) return result;
   if (errno != ECONNREFUSED && errno != EAGAIN) throw_errno("cannot connect to the Unix socket @{}", name);
   return {};
@@ -73,6 +85,10 @@ bool LocalSocket::is_peer_same_user() const {
   socklen_t size = sizeof(peer);
   return getsockopt(descriptor_, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 && peer.uid == geteuid();
 }
+
+std::string LocalSocket::get_local_name() const { return read_socket_name(descriptor_, getsockname); }
+
+std::string LocalSocket::get_peer_name() const { return read_socket_name(descriptor_, getpeername); }
 
 LocalChannel::LocalChannel(EventLoop& loop, LocalSocket socket,
                            std::function<void(std::span<const std::byte>)> handle_message,

@@ -31,6 +31,9 @@ class LocalSocket {
   [[nodiscard]] LocalSocket accept_connection() const;
   /// The abstract namespace has no permissions, so each end must check this before it sends anything.
   [[nodiscard]] bool is_peer_same_user() const;
+  /// The name of the connecting end, which the kernel has selected, as seen by that end and by the accepting one.
+  [[nodiscard]] std::string get_local_name() const;
+  [[nodiscard]] std::string get_peer_name() const;
   [[nodiscard]] bool is_open() const { return descriptor_ >= 0; }
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
 

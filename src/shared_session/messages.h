@@ -5,10 +5,11 @@
 #include <vector>
 
 #include "chainps/client_options.h"
+#include "shared_session/rank_authentication.h"
 #include "wire/manager_messages.h"
 #include "wire/sections.h"
 
-// The protocol between the ranks of a shared session and its host. A rank sends a RankHello, and then RankRequests.
+// The protocol between the ranks of a shared session and its host. A rank authenticates, and then sends RankRequests.
 // The host answers each with one RankResponse. Ids and values are not in the messages, but in a Segment.
 namespace chainps {
 
@@ -17,12 +18,17 @@ inline constexpr uint32_t kMaxRanksPerSession = 64;
 struct RankHello {
   uint32_t protocol_version = kProtocolVersion;
   uint32_t local_rank = 0;
-  // The other fields must be equal on all ranks.
+  // These fields must be equal on all ranks.
   uint32_t rank_count = 0;
   std::string worker_name;
   Atomicity atomicity = Atomicity::kPush;
   bool bfloat16 = false;
   bool has_pending_steps = false;
+  // See rank_authentication.h.
+  Nonce nonce;
+  Proof proof;
+
+  static constexpr std::array kEarlierFieldCounts = {7, 7, 7, 7};
 };
 
 enum class RankOperation : uint8_t {
@@ -73,7 +79,8 @@ struct WorkerStepRecord {
 };
 
 struct RankResponse {
-  /// The id of the response to the RankHello.
+  /// The ids of the responses to the first and the second RankHello. A refusal has kOpenId.
+  static constexpr uint64_t kChallengeId = 0;
   static constexpr uint64_t kOpenId = 1;
 
   uint64_t id = 0;
@@ -85,6 +92,10 @@ struct RankResponse {
   uint64_t row_count = 0;
   std::vector<uint64_t> ids;
   std::vector<WorkerStepRecord> steps;
+  Nonce nonce;
+  Proof proof;
+
+  static constexpr std::array kEarlierFieldCounts = {9, 9, 9, 9};
 };
 
 /// Where one SharedPart is in its segment.

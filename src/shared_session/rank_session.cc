@@ -7,6 +7,7 @@ static_assert(to_underlying(Session::kOpenCall) == RankResponse::kOpenId);
 RankSession::RankSession(const HostThreads& threads, const SessionOptions& options, uint32_t rank_count,
                          uint32_t local_rank, Completion open_completion)
     : loop_(threads.loop),
+      secret_(threads.secret),
       hello_{.local_rank = local_rank,
              .rank_count = rank_count,
              .worker_name = options.worker_name,
@@ -31,6 +32,10 @@ void RankSession::connect_host() try {
   if (!socket.is_open()) return connect_timer_.fire_within(kRendezvousRetryInterval);
   if (!socket.is_peer_same_user())
     throw_error(StatusCode::kUnauthenticated, "another user's process has the Unix socket @{}", rendezvous_name_);
+  transcript_ = {.rank_nonce = generate_nonce(), .rank_address = socket.get_local_name()};
+  is_host_authenticated_ = false;
+  hello_.nonce = transcript_.rank_nonce;
+  hello_.proof.clear();
   channel_ =
       std::make_unique<LocalChannel>(loop_, std::move(socket), std::bind_front(&RankSession::handle_response, this),
                                      std::bind_front(&RankSession::handle_close, this));
@@ -72,8 +77,23 @@ void RankSession::cancel_call(CallId call, Status status) {
   if (ends_session) stop_calls({StatusCode::kClosed, "the client is closed"});
 }
 
+// Invariant: the session opens only with a host that has proved the secret, since it receives this rank's rows.
+void RankSession::answer_challenge(const RankResponse& challenge) {
+  if (!challenge.status.is_ok()) return stop_calls(challenge.status);
+  transcript_.host_nonce = challenge.nonce;
+  if (!is_valid_proof(challenge.proof, secret_, Prover::kHost, transcript_)) {
+    return stop_calls(make_status(StatusCode::kUnauthenticated,
+                                  "local_rank 0 of the shared session {:?} has a different cluster secret",
+                                  hello_.worker_name));
+  }
+  is_host_authenticated_ = true;
+  hello_.proof = compute_proof(secret_, Prover::kRank, transcript_);
+  channel_->send_message(hello_);
+}
+
 void RankSession::handle_response(std::span<const std::byte> message) {
   auto response = decode_local_message<RankResponse>(message);
+  if (!is_host_authenticated_) return answer_challenge(response);
   const auto entry = calls_.extract(response.id);
   if (!entry) throw_error(StatusCode::kInvalidArgument, "the response {} has no request", response.id);
   const auto& [operation, lease, handler] = entry.mapped();

@@ -37,13 +37,17 @@ class RankSession {
   };
 
   void connect_host();
+  void answer_challenge(const RankResponse& challenge);
   void handle_response(std::span<const std::byte> message);
   void handle_close(const std::string& cause);
   /// Completes all current and future calls with `reason`.
   void stop_calls(const Status& reason);
 
   EventLoop& loop_;
+  Secret secret_;
   RankHello hello_;
+  RankTranscript transcript_;
+  bool is_host_authenticated_ = false;
   std::string rendezvous_name_;
   std::map<uint64_t, Call> calls_;
   uint64_t last_call_id_ = RankResponse::kOpenId;

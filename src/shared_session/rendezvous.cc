@@ -16,8 +16,9 @@ std::string describe_hello(const RankHello& hello) {
 
 }  // namespace
 
-Rendezvous::Rendezvous(EventLoop& loop, std::string name, RankHello own_hello, Handlers handlers)
+Rendezvous::Rendezvous(EventLoop& loop, const Secret& secret, std::string name, RankHello own_hello, Handlers handlers)
     : loop_(loop),
+      secret_(secret),
       name_(std::move(name)),
       own_hello_(std::move(own_hello)),
       handlers_(std::move(handlers)),
@@ -52,7 +53,7 @@ void Rendezvous::accept_peer() try {
   peers_.remove_if([](const Peer& peer) { return !peer.channel || !peer.channel->is_open(); });
   LocalSocket socket = listener_.accept_connection();
   if (!socket.is_open() || !socket.is_peer_same_user()) return;
-  Peer& peer = peers_.emplace_back();
+  Peer& peer = peers_.emplace_back(Peer{.transcript = {.rank_address = socket.get_peer_name()}});
   const auto handle_message = [this, &peer](std::span<const std::byte> message) {
     if (!peer.rank) return handle_hello(peer, message);
     if (!is_complete_) throw_error(StatusCode::kInvalidArgument, "a request precedes the start of the session");
@@ -65,20 +66,32 @@ void Rendezvous::accept_peer() try {
   handlers_.handle_failure(error.get_status());
 }
 
-Status Rendezvous::check_hello(const std::optional<RankHello>& hello) const {
-  if (!hello || hello->protocol_version != kProtocolVersion)
-    return {StatusCode::kInvalidArgument, "the ranks of a shared session must use the same release of chainps"};
-  if (describe_hello(*hello) == describe_hello(own_hello_) && hello->local_rank < ranks_.size()) return {};
+void Rendezvous::send_challenge(Peer& peer, const RankHello& hello) const {
+  peer.transcript.rank_nonce = hello.nonce;
+  peer.transcript.host_nonce = generate_nonce();
+  peer.channel->send_message(RankResponse{.id = RankResponse::kChallengeId,
+                                          .nonce = peer.transcript.host_nonce,
+                                          .proof = compute_proof(secret_, Prover::kHost, peer.transcript)});
+}
+
+Status Rendezvous::check_hello(const Peer& peer, const RankHello& hello) const {
+  if (!is_valid_proof(hello.proof, secret_, Prover::kRank, peer.transcript))
+    return {StatusCode::kUnauthenticated, "local_rank 0 of the shared session has a different cluster secret"};
+  if (describe_hello(hello) == describe_hello(own_hello_) && hello.local_rank < ranks_.size()) return {};
   return make_status(StatusCode::kInvalidArgument,
                      "the ranks of a shared session must have equal options, got {} on local_rank 0 and {} on "
                      "local_rank {}",
-                     describe_hello(own_hello_), describe_hello(*hello), hello->local_rank);
+                     describe_hello(own_hello_), describe_hello(hello), hello.local_rank);
 }
 
 void Rendezvous::handle_hello(Peer& peer, std::span<const std::byte> message) {
   const std::optional<RankHello> hello = decode_value<RankHello>(message);
-  if (Status status = check_hello(hello); !hello || !status.is_ok())
-    return refuse_peer(*peer.channel, std::move(status));
+  if (!hello || hello->protocol_version != kProtocolVersion) {
+    return refuse_peer(*peer.channel, {StatusCode::kInvalidArgument,
+                                       "the ranks of a shared session must use the same release of chainps"});
+  }
+  if (peer.transcript.host_nonce.empty()) return send_challenge(peer, *hello);
+  if (Status status = check_hello(peer, *hello); !status.is_ok()) return refuse_peer(*peer.channel, std::move(status));
   if (const Peer* predecessor = std::exchange(ranks_[hello->local_rank], &peer)) {
     refuse_peer(*predecessor->channel,
                 make_status(StatusCode::kSuperseded, "a newer client has connected with worker_id={:?}, local_rank={}",

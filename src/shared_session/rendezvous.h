@@ -13,6 +13,8 @@ inline constexpr Duration kRendezvousRetryInterval = 10ms;
 
 /// Accepts one connection of each rank of a shared session, and then frees the name.
 ///
+/// Invariant: a peer becomes a rank, and learns the host's options, only once it has proved the cluster's secret.
+///
 /// Invariant: no rank joins a session that has begun. The ranks of a restart therefore wait for their own host, even
 /// if the previous one still runs, and the new host's session supersedes it.
 class Rendezvous {
@@ -25,7 +27,7 @@ class Rendezvous {
   };
 
   /// `own_hello` is that of the host's rank. Until handle_completion(), no other handler but handle_failure() runs.
-  Rendezvous(EventLoop& loop, std::string name, RankHello own_hello, Handlers handlers);
+  Rendezvous(EventLoop& loop, const Secret& secret, std::string name, RankHello own_hello, Handlers handlers);
   ~Rendezvous() { stop_listening(); }
   Rendezvous(const Rendezvous&) = delete;
   Rendezvous& operator=(const Rendezvous&) = delete;
@@ -39,6 +41,7 @@ class Rendezvous {
  private:
   struct Peer {
     std::unique_ptr<LocalChannel> channel;
+    RankTranscript transcript;
     std::optional<uint32_t> rank;
   };
 
@@ -46,10 +49,12 @@ class Rendezvous {
   void stop_listening();
   void accept_peer();
   void handle_hello(Peer& peer, std::span<const std::byte> message);
-  [[nodiscard]] Status check_hello(const std::optional<RankHello>& hello) const;
+  void send_challenge(Peer& peer, const RankHello& hello) const;
+  [[nodiscard]] Status check_hello(const Peer& peer, const RankHello& hello) const;
   void handle_close(const Peer& peer, const std::string& cause);
 
   EventLoop& loop_;
+  Secret secret_;
   std::string name_;
   RankHello own_hello_;
   Handlers handlers_;

@@ -48,7 +48,9 @@ SessionHost::SessionHost(const HostThreads& threads, const SessionOptions& optio
                     start_ready_pulls();
                   }),
       step_timer_(threads.loop, [this] { log_delayed_step(); }),
-      rendezvous_(threads.loop, make_rendezvous_name(options.manager_addresses, worker_name_), own_hello,
+      stop_timer_(threads.loop, [this] { start_ordered_calls(); }),
+      rendezvous_(threads.loop, threads.secret, make_rendezvous_name(options.manager_addresses, worker_name_),
+                  own_hello,
                   {[this] { begin_session(); }, std::bind_front(&SessionHost::handle_request, this),
                    std::bind_front(&SessionHost::handle_disconnection, this), handle_failure_}),
       session_(threads.transport, options, [this](const Status& status) {
@@ -143,7 +145,8 @@ bool SessionHost::try_start_step() {
   const auto has_push = [](const Rank& rank) { return !rank.ordered_calls.empty(); };
   const auto departed_rank = std::ranges::find_if(ranks_, [](const Rank& rank) { return !rank.departure.empty(); });
   if (std::ranges::none_of(ranks_, has_push)) return false;
-  if (departed_rank == ranks_.end() && !std::ranges::all_of(ranks_, has_push)) {
+  const Status& stop_reason = session_.get_stop_reason();
+  if (stop_reason.is_ok() && departed_rank == ranks_.end() && !std::ranges::all_of(ranks_, has_push)) {
     step_timer_.fire_within(kStepWarningDelay);
     return false;
   }
@@ -157,6 +160,7 @@ bool SessionHost::try_start_step() {
     if (auto pull = rank.fused_pulls.extract(push->request.id)) pulls.push_back(std::move(pull.mapped()));
   }
   try {
+    throw_if_error(stop_reason);
     if (departed_rank != ranks_.end()) {
       throw_error(StatusCode::kClosed,
                   "local_rank {} of the shared session {:?} {}, so this push was not applied; restart all its ranks",
@@ -358,6 +362,7 @@ RankResponse SessionHost::make_response(const Status& status) const {
 void SessionHost::send_response(const RankCall& call, RankResponse response) {
   running_calls_.erase({call.rank, call.request.id});
   response.id = call.request.id;
+  if (!session_.get_stop_reason().is_ok()) stop_timer_.fire_within(0s);
   if (call.rank == 0) response.counters = session_.get_counters();
   rendezvous_.get_channel(call.rank).send_message(response);
 }

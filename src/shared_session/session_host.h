@@ -16,6 +16,7 @@ struct HostThreads {
   EventLoop& loop;
   Transport& transport;  // Of the session. It runs on `loop`.
   ThreadPool* pool;      // For large calls. May be null.
+  Secret secret;         // With which `transport` authenticates.
 };
 
 /// Runs the one Session of the ranks of a machine, in the process of rank 0, which is a client of it like the others.
@@ -23,6 +24,7 @@ struct HostThreads {
 /// Invariant: a push with a step is sent only once every rank has contributed its part, and as one push of the
 /// session. So whichever rank dies, and whenever, the step takes effect for all ranks or for none, and the session's
 /// last step is that of every rank. Once a rank has left, no later step can be complete, so each fails at once.
+/// So it does once the session has stopped, because the other ranks may be waiting to connect again.
 class SessionHost {
  public:
   /// `handle_failure` runs if the session cannot begin. It must not destroy the host.
@@ -92,6 +94,7 @@ class SessionHost {
   bool is_session_open_ = false;
   Timer pull_timer_;
   Timer step_timer_;
+  Timer stop_timer_;  // Fails the waiting steps once the session has stopped.
   Rendezvous rendezvous_;
   Session session_;
 };

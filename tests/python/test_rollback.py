@@ -1,4 +1,5 @@
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -115,3 +116,21 @@ def test_skip_data_refuses_a_job(cluster, client, name, tmp_path):
     with pytest.raises(chainps.Error, match="chainps queue skip"):
         roll_back(cluster, tmp_path, skip_data=True)
     client.drop_table(job_table.name)
+
+
+def test_rollback_reaches_a_rank_that_waits_for_the_push_of_another(cluster, table, name, tmp_path):
+    def push_and_accept(rank):
+        with pytest.raises(chainps.RolledBackError):
+            rank.push({table: ([0], [[1, 1]])}) if rank.local_rank == 1 else rank.pull({table: [0]})
+        rank.accept_rollback()
+
+    with ThreadPoolExecutor() as executor:
+        ranks = list(executor.map(lambda rank: cluster.connect(name, ranks_per_session=2, local_rank=rank), range(2)))
+        table.client.save_checkpoint(tmp_path)
+        roll_back(cluster, tmp_path)
+        list(executor.map(push_and_accept, ranks))
+        list(executor.map(lambda rank: rank.get_table(name).push([0], [[-1, -1]]), ranks))
+    assert ranks[0].get_table(name).pull([0]).tolist() == [[2, 2]]
+    for rank in reversed(ranks):
+        rank.close()
+    table.client.accept_rollback()

@@ -3,8 +3,10 @@
 import contextlib
 import os
 import random
+import shutil
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import threading
@@ -13,6 +15,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from harness import wait_until
 
 import chainps
 
@@ -200,6 +203,50 @@ def test_host_disconnects_a_process_of_another_user(cluster, name):
             subprocess.run([sys.executable, "-c", source], stdin=connection, check=True)
             connection.settimeout(60)
             assert connection.recv(1) == b""
+        cluster.connect(name, ranks_per_session=2, local_rank=1).close()
+        host.result().close()
+
+
+def test_rank_with_another_secret_is_refused(cluster, name, tmp_path):
+    cluster_file = shutil.copy(cluster.cluster_file, tmp_path)
+    (tmp_path / "cluster.secret").touch(0o600)
+    (tmp_path / "cluster.secret").write_text("ab" * 32)
+    with ThreadPoolExecutor() as executor:
+        host = executor.submit(cluster.connect, name, ranks_per_session=2, local_rank=0)
+        with pytest.raises(chainps.Error, match="different cluster secret"):
+            chainps.connect(cluster_file, name, ranks_per_session=2, local_rank=1)
+        cluster.connect(name, ranks_per_session=2, local_rank=1).close()
+        host.result().close()
+
+
+def relay_message(source, destination):
+    header = source.recv(8, socket.MSG_WAITALL)
+    message = header + source.recv(*struct.unpack("<Q", header), socket.MSG_WAITALL)
+    destination.sendall(message)
+    return message
+
+
+def test_process_between_a_rank_and_its_host_gains_no_session(cluster, name):
+    with ThreadPoolExecutor() as executor, socket.socket(socket.AF_UNIX) as host_connection:
+        host = executor.submit(cluster.connect, name, ranks_per_session=2, local_rank=0)
+        (address,) = [f"\0{entry}" for entry in wait_until(list_rendezvous_names)]
+        cluster.connect(name, ranks_per_session=2, local_rank=1).close()
+        host.result().close()
+
+        with socket.socket(socket.AF_UNIX) as listener:
+            listener.bind(address)
+            listener.listen()
+            rank = executor.submit(cluster.connect, name, ranks_per_session=2, local_rank=1)
+            rank_connection, _ = listener.accept()
+        host = executor.submit(cluster.connect, name, ranks_per_session=2, local_rank=0)
+        wait_until(lambda: host_connection.connect_ex(address) == 0)
+        with rank_connection:
+            hello = relay_message(rank_connection, host_connection)
+            relay_message(host_connection, rank_connection)
+            with pytest.raises(chainps.Error, match="different cluster secret"):
+                rank.result()
+        host_connection.sendall(hello)  # In place of the one with a proof.
+        assert b"different cluster secret" in host_connection.recv(4096)
         cluster.connect(name, ranks_per_session=2, local_rank=1).close()
         host.result().close()
 
