@@ -34,24 +34,6 @@ ServerId resolve_server(const ClusterMap& map, const std::string& name_or_id) {
   return matches.empty() ? newest : matches.front();
 }
 
-/// A manager that is cut off from etcd may have an old map, in which a name means an earlier process.
-ClusterMap fetch_newest_map(const ClusterFile& cluster, Duration timeout) {
-  constexpr Duration kOtherManagerTimeout = 2s;
-  const auto get_rank = [](const ClusterMap& map) { return std::pair(map.origin.restore_generation, map.version); };
-  StatusResponse newest = fetch_status(cluster, timeout);
-  ClusterFile one_manager = cluster;
-  for (size_t index = 0; index < cluster.managers.size() && !newest.store_status.is_ok(); ++index) {
-    one_manager.managers = {cluster.managers[index]};
-    try {
-      StatusResponse status = fetch_status(one_manager, kOtherManagerTimeout);
-      if (get_rank(status.map) >= get_rank(newest.map)) newest = std::move(status);
-    } catch (const Error& error) {
-      if (error.get_code() != StatusCode::kTimeout) throw;
-    }
-  }
-  return newest.map;
-}
-
 /// The operator stops a server by its name, which must therefore still mean the process that was drained.
 void check_same_processes(const ClusterMap& map, const std::vector<std::string>& names) {
   for (const ServerRecord& record : map.servers) {
@@ -63,7 +45,8 @@ void check_same_processes(const ClusterMap& map, const std::vector<std::string>&
 
 void run_server_action(ServerAction action, const ServerArguments& arguments, const ClusterArguments& target) {
   const ClusterFile cluster = ClusterFile::read(target.cluster_file);
-  const ClusterMap map = fetch_newest_map(cluster, target.timeout);
+  // In an old map, a name may mean an earlier process.
+  const ClusterMap map = fetch_newest_status(cluster, target.timeout).map;
   if (map.version == kNoMapVersion)
     throw_error(StatusCode::kUnavailable, "no manager knows the cluster map yet; see 'chainps status'");
   ServerActionRequest request{.action = action, .accepts_data_loss = arguments.accepts_data_loss};
@@ -73,7 +56,7 @@ void run_server_action(ServerAction action, const ServerArguments& arguments, co
     fmt::print("Removed {}.\n", map.format_names(request.servers));
   } else {
     drain_servers(cluster, request, {target.timeout});
-    check_same_processes(fetch_newest_map(cluster, target.timeout), arguments.servers);
+    check_same_processes(fetch_newest_status(cluster, target.timeout).map, arguments.servers);
     fmt::print("Drained and safe to stop: {}.\n", map.format_names(request.servers));
   }
 }

@@ -5,7 +5,7 @@
 namespace chainps {
 
 StatusReport fetch_status_report(const std::filesystem::path& cluster_file, Duration timeout) {
-  StatusReport report{fetch_status(ClusterFile::read(cluster_file), timeout), absolute(cluster_file)};
+  StatusReport report{fetch_newest_status(ClusterFile::read(cluster_file), timeout), absolute(cluster_file)};
   if (auto record = ClusterRecord::read(cluster_file.parent_path())) report.local_nodes = std::move(record->nodes);
   return report;
 }

@@ -79,7 +79,7 @@ void request_finalization(const ClusterFile& cluster, uint32_t version, const st
 
 void run_upgrade(const ClusterArguments& arguments, bool finalizes) {
   const ClusterFile cluster = ClusterFile::read(arguments.cluster_file);
-  const StatusResponse status = fetch_status(cluster, arguments.timeout);
+  const StatusResponse status = fetch_newest_status(cluster, arguments.timeout);
   if (status.map.version == kNoMapVersion)
     throw_error(StatusCode::kUnavailable, "no manager knows the cluster map yet; see 'chainps status'");
   const auto managers = fetch_manager_statuses(cluster, std::min(arguments.timeout, kManagerTimeout));

@@ -36,6 +36,9 @@ Response call_manager(const ClusterFile& cluster, const Request& request, Durati
 /// Prefers a manager that has a map, and then one that has read etcd.
 StatusResponse fetch_status(const ClusterFile& cluster, Duration timeout);
 
+/// Asks every manager, so that an operator never sees a map older than one that a reachable manager has reported.
+StatusResponse fetch_newest_status(const ClusterFile& cluster, Duration timeout);
+
 /// Compares the members of every range. Throws kTimeout if it makes no progress for `timeout`.
 std::vector<RangeVerification> verify_replicas(const ClusterFile& cluster, Duration timeout);
 

@@ -1,21 +1,24 @@
 // An LD_PRELOAD library that delays each fsync and fdatasync by 30 ms, or by CHAINPS_SYNC_DELAY_MS, and each read-only
-// open of a checkpoint's range file by CHAINPS_OPEN_DELAY_MS.
+// open of a checkpoint's range file by CHAINPS_OPEN_DELAY_MS. A process's first CHAINPS_MISSING_OPEN_COUNT such opens
+// fail with ENOENT.
 #include <linux/fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <atomic>
+#include <cerrno>
 #include <cstdlib>
 #include <cstring>
 
 namespace {
 
-void apply_delay(const char* variable, useconds_t default_delay_ms) {
+unsigned read_setting(const char* variable, unsigned default_value) {
   const char* value = secure_getenv(variable);
-  usleep(1000 * (value == nullptr ? default_delay_ms : static_cast<useconds_t>(std::strtoul(value, nullptr, 10))));
+  return value == nullptr ? default_value : static_cast<unsigned>(std::strtoul(value, nullptr, 10));
 }
 
 int sync_after_delay(long system_call, int descriptor) {
-  apply_delay("CHAINPS_SYNC_DELAY_MS", 30);
+  usleep(1000 * read_setting("CHAINPS_SYNC_DELAY_MS", 30));
   return static_cast<int>(syscall(system_call, descriptor));
 }
 
@@ -25,8 +28,14 @@ int sync_after_delay(long system_call, int descriptor) {
 extern "C" int fsync(int descriptor) { return sync_after_delay(SYS_fsync, descriptor); }
 extern "C" int fdatasync(int descriptor) { return sync_after_delay(SYS_fdatasync, descriptor); }
 extern "C" int open(const char* path, int flags, unsigned mode) {
-  if ((flags & O_ACCMODE) == O_RDONLY && std::strstr(path, "/range-") != nullptr)
-    apply_delay("CHAINPS_OPEN_DELAY_MS", 0);
+  if ((flags & O_ACCMODE) == O_RDONLY && std::strstr(path, "/range-") != nullptr) {
+    usleep(1000 * read_setting("CHAINPS_OPEN_DELAY_MS", 0));
+    static std::atomic<unsigned> open_count;
+    if (open_count++ < read_setting("CHAINPS_MISSING_OPEN_COUNT", 0)) {
+      errno = ENOENT;
+      return -1;
+    }
+  }
   return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, flags, mode));
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

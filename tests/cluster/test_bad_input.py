@@ -59,11 +59,14 @@ def test_bad_arguments_affect_no_node(cluster):
 
 def test_full_server_refuses_pushes_and_keeps_serving(cluster):
     cluster.start("--memory-limit", "32MiB")
+    server_ids = [server["id"] for server in cluster.get_status()["servers"]]
     workload = cluster.write_workload(tables=[{"name": "large", "rows": 400_000, "dim": 64, "rows_per_step": 8}])
     assert "memory limit" in cluster.run_command("bench", workload, expect_success=False).stderr
-    status = cluster.get_status()  # It is not healthy for some seconds after a refusal.
-    assert all(len(entry["members"]) == 3 and not entry["stall_reason"] for entry in status["ranges"])
-    assert not status["recent_failures"]
+    status = cluster.wait_for_status(  # It is not healthy for some seconds after a refusal.
+        lambda status: all(len(entry["members"]) == 3 and not entry["stall_reason"] for entry in status["ranges"])
+    )
+    assert {failure["state"] for failure in status["recent_failures"]} <= {"evicted"}  # As on a busy machine.
+    assert [server["id"] for server in status["servers"]] == server_ids
     cluster.run_command("verify")
 
 

@@ -13,10 +13,11 @@ from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from harness import call_etcd, get_error, run_chainps, wait_until
+from harness import call_etcd, fetch_page, get_error, run_chainps, wait_until
 
 import chainps
 
+RECOVERY_VERSION_GAP = 10**9  # A recovery of the map skips this many versions, and an eviction none.
 MARKER = {"key": "bWFyaw=="}
 
 
@@ -261,11 +262,16 @@ def test_member_with_a_corrupt_key_is_replaced(namespace_cluster):
     assert b"/ownerr" not in database.read_bytes()
 
 
-@pytest.mark.xfail(reason="older releases of etcd have no timeout for a TLS handshake")
+@pytest.mark.xfail(reason="older releases of etcd have no timeout for a TLS handshake", raises=TimeoutError)
 def test_etcd_closes_a_connection_that_starts_no_handshake(namespace_cluster):
     namespace_cluster.start()
     with socket.create_connection(("manager-0", 7102), timeout=12) as connection:
         assert connection.recv(1) == b""
+
+
+def is_manager_ready(name):
+    with contextlib.suppress(OSError):
+        return fetch_page(f"{name}:7101", "/ready") == "ready\n"
 
 
 def test_elections_in_etcd_start_no_recovery(namespace_cluster):
@@ -274,12 +280,14 @@ def test_elections_in_etcd_start_no_recovery(namespace_cluster):
     version = cluster.wait_for_map()["map_version"]
     term = wait_for_etcd(cluster, 0)["header"]["raft_term"]
     for index, name in enumerate(cluster.managers):
+        for manager in cluster.managers:
+            wait_until(lambda manager=manager: is_manager_ready(manager))
         time.sleep(1)  # The managers connect to the member that has started last.
         cluster.restart_nodes(name)
         wait_for_etcd(cluster, index)
     assert run_trainer(cluster, 5) == 5
     assert wait_for_etcd(cluster, 0)["header"]["raft_term"] != term
-    assert cluster.wait_for_map()["map_version"] == version
+    assert cluster.wait_for_map()["map_version"] - version < RECOVERY_VERSION_GAP
 
 
 def test_server_that_crashes_during_a_partition_of_the_managers_is_replaced(namespace_cluster):

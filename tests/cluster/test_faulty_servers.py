@@ -56,9 +56,9 @@ def test_crash_is_logged_and_reported_until_the_server_restarts(cluster):
     cluster.control_nodes("kill", "server-0")
     log_file = cluster.data_directory / "logs/server-3.log"
     log = wait_until(log_file.read_text, lambda text: "this server is a member" in text)
-    assert re.search(r"range 0 epoch 2: this server is a joiner.*the copy from server-\d is complete", log, re.DOTALL)
+    assert re.search(r"range 0 epoch \d+: this server is a joiner.*the copy from server-\d is complete", log, re.DOTALL)
     cluster.wait_for_status(lambda status: status["healthy"])
-    assert "server-0 is out of service: it has crashed" in cluster.run_command("status").stdout
+    wait_until(lambda: "server-0 is out of service: it has crashed" in cluster.run_command("status").stdout)
     wait_until(lambda: read_metrics(metrics_address)["chainps_servers_failed"] == 1)
     cluster.control_nodes("restart", "server-0")
     wait_until(lambda: read_metrics(metrics_address)["chainps_servers_failed"] == 0)

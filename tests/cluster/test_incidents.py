@@ -2,15 +2,23 @@
 
 import re
 import time
+from functools import partial
 
 import numpy as np
+import pytest
 from harness import list_servers, read_metrics, wait_until
 
 import chainps
 
+EVICTION_METRIC = 'chainps_server_failures_total{state="evicted"}'
+
 
 def read_log(cluster, node_name):
     return (cluster.data_directory / "logs" / f"{node_name}.log").read_text()
+
+
+def wait_for_log(cluster, node_name, text):
+    wait_until(lambda: read_log(cluster, node_name), lambda log: text in log)
 
 
 def sum_server_samples(cluster, name):
@@ -42,17 +50,20 @@ def test_pause_is_explained(cluster):
         cluster.control_nodes("pause", "server-1")
         table.push(np.arange(1000), np.ones((1000, 4)))
     wait_until(lambda: "server-1 is out of service: it was evicted (" in cluster.run_command("status").stdout)
+    for manager in cluster.get_status()["managers"]:
+        wait_for_log(cluster, manager["name"], "warning server server-1 is evicted in map")
+        wait_until(partial(read_metrics, manager["metrics_address"]), lambda page: page.get(EVICTION_METRIC, 0) >= 1)
     time.sleep(0.2)  # Makes the pause long enough for the server to log it.
     cluster.control_nodes("resume", "server-1")
 
-    failure = wait_for_ended_failure(cluster, "server-1", "evicted")
-    assert re.search(r"evicted +server-1 .*" + re.escape(failure["reason"]), cluster.run_command("status").stdout)
-    for manager in cluster.get_status()["managers"]:
-        assert "warning server server-1 is evicted in map" in read_log(cluster, manager["name"])
-        assert read_metrics(manager["metrics_address"])['chainps_server_failures_total{state="evicted"}'] >= 1
-    wait_until(lambda: failure["reason"] in read_log(cluster, "server-1"))
-    assert "the process was paused" in read_log(cluster, "server-1")
-    assert count_slow_samples(cluster, "chainps_server_loop_delay_seconds") >= 1
+    def is_reason_reported():
+        reason = wait_for_ended_failure(cluster, "server-1", "evicted")["reason"]
+        is_in_status = re.search(r"evicted +server-1 .*" + re.escape(reason), cluster.run_command("status").stdout)
+        return reason and is_in_status and reason in read_log(cluster, "server-1")
+
+    wait_until(is_reason_reported)
+    wait_for_log(cluster, "server-1", "the process was paused")
+    wait_until(lambda: count_slow_samples(cluster, "chainps_server_loop_delay_seconds") >= 1)
 
 
 def test_crash_is_listed_after_the_restart(cluster):
@@ -72,14 +83,24 @@ def test_servers_export_the_steps_and_latencies_of_workers(cluster):
         table.pull([1])
         cluster.control_nodes("pause", *server_names)
         push = client.push_async({table: ([1], np.ones((1, 4)))}, step=6)
+        with pytest.raises(chainps.TimeoutError):  # The push's latency counts from before this call.
+            client.flush(timeout=0)
         time.sleep(0.1)
         cluster.control_nodes("resume", *server_names)
         push.result()
         cluster.wait_for_status(lambda status: status["healthy"])
-        time.sleep(2)  # The next call then sends a report.
-        client.push({table: ([1], np.ones((1, 4)))}, step=7)
-        wait_until(lambda: sum_server_samples(cluster, step_metric) == 7)
+
+        def push_and_read_step():  # Only a call sends a report, and at most one in 2 s.
+            client.push({table: ([1], np.ones((1, 4)))})
+            return sum_server_samples(cluster, step_metric)
+
+        wait_until(push_and_read_step, lambda step: step >= 7)
+        push_count_metric = "chainps_worker_push_seconds_count"
+        wait_until(
+            lambda: sum_server_samples(cluster, push_count_metric) == sum_server_samples(cluster, step_metric) - 5
+        )
+        push_count = sum_server_samples(cluster, push_count_metric)
     wait_until(lambda: sum_server_samples(cluster, step_metric) == 0)
     assert sum_server_samples(cluster, "chainps_worker_pull_seconds_count") == 1
-    assert sum_server_samples(cluster, "chainps_worker_push_seconds_count") == 2
+    assert 2 <= push_count <= sum_server_samples(cluster, push_count_metric)
     assert count_slow_samples(cluster, "chainps_worker_push_seconds") >= 1

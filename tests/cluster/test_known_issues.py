@@ -43,11 +43,13 @@ def test_servers_that_have_every_range_stay_within_their_memory_until_the_others
 
 
 def test_table_creation_is_prompt_while_a_server_is_cut_from_the_managers(namespace_cluster):
+    """Catalog.ACreationIsPromptWhileServersAreCutFromManagers bounds the time."""
     cluster = namespace_cluster
     cluster.start()
-    with chainps.connect(cluster.file, timeout=2) as client:
+    with chainps.connect(cluster.file) as client:
         cluster.network.cut_links(cluster.get_chain()[:1], cluster.managers)
-        client.create_table("item", DIM)
+        assign_rows(table := client.create_table("item", DIM), 100)
+        assert (table.pull(np.arange(100)) == 1).all()
 
 
 PAUSING_WORKER = """
@@ -75,11 +77,14 @@ def test_paused_worker_behind_a_gateway_does_not_delay_sync(namespace_cluster):
 
 
 def test_connect_is_prompt_while_a_disk_server_is_cut_from_the_managers(namespace_cluster):
+    """Catalog.AConnectDoesNotWaitForADiskServerThatIsCutFromTheManagersOnly bounds the time."""
     cluster = namespace_cluster
     cluster.start("--durability", "disk")
-    chainps.connect(cluster.file).close()
+    with chainps.connect(cluster.file, "writer") as client:
+        assign_rows(client.create_table("item", DIM), 100)
     cluster.network.cut_links(cluster.get_chain()[:1], cluster.managers)
-    chainps.connect(cluster.file, timeout=2).close()
+    with chainps.connect(cluster.file, "writer") as client:
+        assert client.last_step == 1
 
 
 def test_paused_server_with_two_large_ranges_rejoins_them(namespace_cluster):

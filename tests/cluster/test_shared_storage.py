@@ -47,25 +47,16 @@ def test_checkpoint_fails_if_a_server_lacks_the_shared_mount(
     cluster.run_command("checkpoint", "--output", tmp_path / "complete")
 
 
-def test_checkpoint_waits_for_the_files_on_a_write_back_mount(namespace_cluster):
-    cluster = namespace_cluster
-    cluster.start(ranges=6, thread_count=1)
-    set_key(cluster.source_file, "checkpoint_storage", "shared")
-    directories = [cluster.hosts[name].directory / "saved" for name in cluster.servers]
-
-    def list_range_files():
-        return [path for directory in directories for path in directory.glob("range-*")]
-
-    arguments = ["--cluster", cluster.source_file, "--output", f"{OWN_DISK}/saved"]
-    command = cluster.hosts["client"].start_process("chainps", "checkpoint", *arguments, log_name="checkpoint")
-    paths = wait_until(list_range_files, lambda paths: len(paths) == 6 or command.poll() is not None)
-    time.sleep(0.3)  # The delay of the mount.
-    assert command.poll() is None
-    for path in paths:
-        for directory in set(directories) - {path.parent}:
-            directory.mkdir(exist_ok=True)
-            (directory / path.name).symlink_to(path)
-    assert command.wait(TIMEOUT_S) == 0
+@pytest.mark.parametrize("is_ever_visible", [True, False])
+def test_checkpoint_waits_for_the_files_on_a_write_back_mount(cluster, tmp_path, monkeypatch, is_ever_visible):
+    set_disk_delays(monkeypatch)
+    monkeypatch.setenv("CHAINPS_MISSING_OPEN_COUNT", "2" if is_ever_visible else "1000000")
+    cluster.start("--threads", 1, ranges=6)
+    monkeypatch.undo()
+    push_row(cluster)
+    result = cluster.run_command("checkpoint", "--output", tmp_path / "saved", expect_success=is_ever_visible)
+    assert (tmp_path / "saved/manifest.chainps").exists() == is_ever_visible
+    assert is_ever_visible or "same file system" in result.stderr
 
 
 def test_down_saves_or_refuses_a_table_that_is_created_meanwhile(cluster, start_process, monkeypatch):

@@ -74,7 +74,7 @@ def check_rows_without_directories(cluster, names, ids=IDS):
     for name in names:
         assert INCOMPLETE_DRAIN_MESSAGE not in cluster.read_log(name)
         shutil.rmtree(cluster.get_data_directory(name))
-    assert cluster.get_status()["healthy"]
+    cluster.wait_for_status(lambda status: status["healthy"] and set(names).isdisjoint(list_servers(status, "serving")))
     with chainps.connect(cluster.file) as client:
         assert all((client.get_table("item").pull(part) == 1).all() for part in np.array_split(ids, 10))
 

@@ -156,6 +156,13 @@ def test_rows_that_leave_no_space_for_a_second_snapshot_are_refused(namespace_cl
     check_no_write_failed(cluster)
 
 
+def has_only_snapshot(cluster, name, byte_count):
+    """Whether a snapshot of `byte_count` has replaced the log that led to it."""
+    with cluster.hosts[name].enter_namespaces(), contextlib.suppress(FileNotFoundError):
+        paths = [path for path in cluster.get_data_directory(name).iterdir() if path.stat().st_size > 2**20]
+        return [path.suffix for path in paths] == [".snapshot"] and paths[0].stat().st_size >= byte_count
+
+
 def test_pushes_wait_while_another_program_has_the_space_of_a_snapshot(namespace_cluster):
     cluster = namespace_cluster
     start_on_small_disks(cluster, "disk")
@@ -164,15 +171,22 @@ def test_pushes_wait_while_another_program_has_the_space_of_a_snapshot(namespace
         tensor = client.create_tensor("tower", gradients.shape, chainps.SGD(lr=1), chainps.Zeros())
         client.push({tensor: (None, gradients)})
         table = client.create_table("item", 1)
-        time.sleep(1)  # For the snapshot that follows this push.
+        table.push([1], [[1]])
+        for name in cluster.servers:
+            wait_until(lambda name=name: has_only_snapshot(cluster, name, gradients.nbytes))
         fillers = {cluster.hosts[name]: cluster.get_data_directory(name) / "filler" for name in cluster.servers}
         for host, path in fillers.items():
             with host.enter_namespaces():
                 path.write_bytes(bytes(shutil.disk_usage(path.parent).free - gradients.nbytes * 3 // 4))
-        table.push_async([1], [[1]])  # Its sync measures the free space.
-        time.sleep(0.5)
+
+        def push_and_check_status():  # A sync measures the free space, and the push after that waits.
+            table.push_async([1], [[1]])
+            return "apart from what the next snapshots need" in str(cluster.get_status())
+
+        wait_until(push_and_check_status)
         result = client.push_async({tensor: (None, gradients)})
-        wait_until(lambda: "apart from what the next snapshots need" in str(cluster.get_status()))
+        with pytest.raises(chainps.PushTimeoutError):
+            result.result(timeout=2)
         for host, path in fillers.items():
             host.run_command("rm", path)
         result.result()

@@ -20,6 +20,15 @@ def test_status_prefers_a_manager_with_a_map(namespace_cluster):
     assert {cluster.get_status()["cluster_id"] for _ in range(50)} == {cluster_id}
 
 
+def test_status_shows_the_newest_map_of_all_managers(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(ranges=3, thread_count=1)
+    cluster.network.cut_links(["manager-2"], [*cluster.managers[:2], *cluster.servers], verdict="reset")
+    cluster.kill_nodes("server-0")
+    version = cluster.wait_for_status(lambda status: list_servers(status, "crashed"))["map_version"]
+    assert min(cluster.get_status()["map_version"] for _ in range(30)) >= version
+
+
 def test_manager_without_etcd_reports_no_empty_cluster(namespace_cluster):
     cluster = namespace_cluster
     cluster.start(ranges=3, thread_count=1)
