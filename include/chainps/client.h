@@ -159,6 +159,8 @@ class Client {
   /// Pushes are applied and acknowledged in step order.
   Future push_async(const std::vector<TablePush>& pushes, const PushOptions& options = {}, Completion completion = {});
   /// A push that overwrites rows and resets their optimizer state. Of duplicate ids, the last is used.
+  /// Like any push with a part other than gradients, it is applied after every push that was acknowledged to any worker
+  /// before the call, and is visible to all workers once it is acknowledged.
   void assign(const std::vector<TablePush>& pushes, const PushOptions& options = {});
   Future assign_async(const std::vector<TablePush>& pushes, const PushOptions& options = {},
                       Completion completion = {});

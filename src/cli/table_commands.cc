@@ -33,7 +33,6 @@ void run_delete_rows(const DeletionArguments& arguments, const ClusterArguments&
   std::vector<TableDeletion> deletions;
   deletions.reserve(arguments.table_names.size());
   for (const std::string& name : arguments.table_names) deletions.push_back({client.get_table(name), ids});
-  client.sync();  // A push that was acknowledged earlier must not recreate a row.
   client.delete_rows(deletions);
   client.close();
   for (const std::string& name : arguments.table_names)

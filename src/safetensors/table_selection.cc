@@ -15,11 +15,6 @@ bool selects_table(const std::string& name, const TableSpec& spec) {
 
 }  // namespace
 
-bool is_system_table(std::string_view name) {
-  return name.starts_with(kJobTablePrefix) || name.starts_with("chainps.queue") ||
-         name.starts_with("chainps.averaged/");
-}
-
 std::optional<std::string> find_job_name(std::string_view table_name) {
   if (!table_name.starts_with(kJobTablePrefix)) return std::nullopt;
   const std::string_view name = table_name.substr(kJobTablePrefix.size());

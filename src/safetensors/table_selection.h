@@ -4,15 +4,10 @@
 #include <string>
 #include <vector>
 
-#include "chainps/table_spec.h"
+#include "wire/table_record.h"
 
 namespace chainps {
 
-/// Starts the name of the table in which python/chainps/torch/jobs/store.py keeps a job's local state.
-inline constexpr std::string_view kJobTablePrefix = "chainps.job/";
-
-/// Whether the table belongs to a job, a queue or an AveragedDense. Such rows refer to the workers of their cluster.
-bool is_system_table(std::string_view name);
 /// Returns the name of the job whose state is in the table.
 std::optional<std::string> find_job_name(std::string_view table_name);
 

@@ -17,6 +17,13 @@
 namespace chainps {
 namespace {
 
+/// RequestHeader::sequence, until the push has one. It spares the I/O thread a scan of each push's sections.
+constexpr uint64_t kOrderedWriteMark = UINT64_MAX;
+
+bool needs_real_time_order(const PushPart& part) {
+  return part.kind != SectionKind::kGradients && !part.ids.empty() && !is_system_table(part.table->spec.name);
+}
+
 bool needs_row_wise_padding(const PushPart& part) {
   const TableSpec& spec = part.table->spec;
   return part.kind == SectionKind::kGradients && !spec.tensor_shape.empty() &&
@@ -155,6 +162,10 @@ Buffer build_placeholder(const RangeIndex& ranges) {
 
 }  // namespace
 
+bool is_ordered_write(const Buffer& fragment) {
+  return get_header<RequestHeader>(fragment).sequence == kOrderedWriteMark;
+}
+
 uint64_t count_elements(const std::vector<uint64_t>& shape) {
   return std::accumulate(shape.begin(), shape.end(), uint64_t{1}, std::multiplies());
 }
@@ -173,11 +184,13 @@ std::vector<Buffer> build_push(const RangeIndex& ranges, std::span<const PushPar
       fragments.emplace_back(partition.take_request(rest, options.request_bytes), fragment_index);
   }
 
+  const uint64_t mark = std::ranges::any_of(parts, needs_real_time_order) ? kOrderedWriteMark : 0;
   std::vector<Buffer> requests(fragments.size());
   std::atomic<uint64_t> hash_sum = 0;
   run_parallel(options.pool, fragments.size(), [&](size_t index) {
     RowSlice rest = fragments[index].first;
     requests[index] = partition.build_request({.operation = Operation::kStage,
+                                               .sequence = mark,
                                                .total_row_count = static_cast<uint32_t>(partition.get_row_count()),
                                                .fragment_index = fragments[index].second},
                                               rest);

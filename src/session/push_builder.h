@@ -33,6 +33,10 @@ struct PushBuildOptions {
 std::vector<Buffer> build_push(const RangeIndex& ranges, std::span<const PushPart> parts,
                                const PushBuildOptions& options = {});
 
+/// Whether a fragment of build_push(), which has not been sent, belongs to an ordered write: a push that has anything
+/// but gradients for a table that is no system table. Queues and jobs order their own rows, by leases and fences.
+bool is_ordered_write(const Buffer& fragment);
+
 uint64_t count_elements(const std::vector<uint64_t>& shape);
 
 }  // namespace chainps

@@ -1,6 +1,7 @@
 #include "session/push_pipeline.h"
 
 #include <ranges>
+#include <set>
 
 #include "base/check.h"
 #include "base/test_hooks.h"
@@ -54,6 +55,8 @@ void PushPipeline::submit_push(std::vector<Buffer> fragments, uint64_t step, Com
   Push& push = pushes_.emplace_back(*this, std::move(fragments), step, std::move(completion));
   push.observer = std::move(observer);
   push.guard = std::move(guard);
+  if (!push.fragments.empty() && is_ordered_write(push.fragments.front()))
+    push.order_phase = is_bug_seeded("write_skips_barrier") ? OrderPhase::kAfterBarrier : OrderPhase::kNeedsBarrier;
   advance_window();
 }
 
@@ -68,6 +71,7 @@ void PushPipeline::stop(const Status& reason) {
   if (stop_reason_.is_ok()) stop_reason_ = reason;
   recovery_.cancel_requests();
   guard_verifier_.reset();
+  barrier_.reset();
   while (!pushes_.empty()) {
     pushes_.front().outcome = stop_reason_;
     complete_first_push();
@@ -78,6 +82,10 @@ void PushPipeline::stop(const Status& reason) {
 
 void PushPipeline::handle_stage_reply(Push& push, const Reply& reply) {
   if (reply.status.code == StatusCode::kDataLoss) return handle_state_(reply.status);
+  if (push.order_phase == OrderPhase::kCommitted) {
+    if (!reply.status.is_ok()) return start_recovery();  // That applies it too.
+    return advance_window();
+  }
   if (reply.status.code == StatusCode::kConflict) {
     record_probe("worker_fenced");
     return start_recovery();
@@ -100,16 +108,19 @@ void PushPipeline::advance_window() {
   if (std::exchange(is_advancing_, true)) return;
   while (is_active() && !pushes_.empty()) {
     if (stops_at_failed_push_) cancel_pushes_after_failure();
-    const Push& push = pushes_.front();
+    Push& push = pushes_.front();
     if (!push.fragments.empty()) {
       if (push.sequence == 0 || push.has_pending_requests()) break;
-      commit_push(push);
+      if (push.order_phase != OrderPhase::kCommitted) commit_push(push);
+      if (push.order_phase == OrderPhase::kAfterBarrier) request_application(push);
+      if (push.has_pending_requests()) break;
     }
     complete_first_push();
   }
   is_advancing_ = false;
 
-  while (can_send_next_push() && apply_guard(pushes_[sent_count_])) send_push(pushes_[sent_count_++]);
+  while (can_send_next_push() && pass_barrier(pushes_[sent_count_]) && apply_guard(pushes_[sent_count_]))
+    send_push(pushes_[sent_count_++]);
 }
 
 void PushPipeline::cancel_pushes_after_failure() {
@@ -122,6 +133,37 @@ void PushPipeline::cancel_pushes_after_failure() {
     push.fragments.clear();
     push.outcome = {failure->code, "an earlier push has failed: " + failure->message};
   }
+}
+
+// One barrier serves all writes that have been submitted, so a series of asynchronous ones does not pay one each.
+bool PushPipeline::pass_barrier(const Push& push) {
+  const bool needs_barrier =
+      push.order_phase == OrderPhase::kNeedsBarrier || push.order_phase == OrderPhase::kInBarrier;
+  if (!needs_barrier || push.fragments.empty()) return true;
+  if (barrier_) return false;
+  std::set<Arc> arcs;
+  for (Push& write : pushes_) {
+    if (write.order_phase != OrderPhase::kNeedsBarrier) continue;
+    write.order_phase = OrderPhase::kInBarrier;
+    for (const Buffer& fragment : write.fragments) arcs.insert(get_header<RequestHeader>(fragment).arc);
+  }
+  barrier_.emplace(router_, std::bind_front(&PushPipeline::handle_barrier, this),
+                   std::vector(arcs.begin(), arcs.end()));
+  barrier_->start();
+  return false;
+}
+
+void PushPipeline::handle_barrier(const Status& status) {
+  barrier_.reset();
+  if (status.code == StatusCode::kDataLoss) return handle_state_(status);
+  for (Push& write : pushes_) {
+    if (write.order_phase != OrderPhase::kInBarrier) continue;
+    write.order_phase = OrderPhase::kAfterBarrier;
+    if (status.is_ok()) continue;
+    write.outcome = status;
+    write.fragments.clear();
+  }
+  advance_window();
 }
 
 bool PushPipeline::apply_guard(Push& push) {
@@ -213,6 +255,17 @@ void PushPipeline::commit_push(const Push& push) {
   commit_sender_.schedule_commits();
 }
 
+void PushPipeline::request_application(Push& push) {
+  push.order_phase = OrderPhase::kCommitted;
+  if (atomicity_ == Atomicity::kRange || is_bug_seeded("write_completes_when_staged")) return;
+  const Router::Batch batch(router_);
+  for (const Buffer& fragment : push.fragments) {
+    const auto& header = get_header<RequestHeader>(fragment);
+    if (!header.is_extra_fragment())
+      push.send_request(make_request({.operation = Operation::kCommit, .arc = header.arc}));
+  }
+}
+
 void PushPipeline::complete_first_push() {
   if (failed_step_outcome_.is_ok() && pushes_.front().is_failed_step()) failed_step_outcome_ = pushes_.front().outcome;
   const Completion completion = std::move(pushes_.front().completion);
@@ -280,6 +333,7 @@ void PushPipeline::apply_recovery(Push& push) {
     push.outcome = {};
   } else if (push.outcome.is_ok()) {
     record_probe("push_resent_after_recovery");
+    if (push.order_phase == OrderPhase::kCommitted) push.order_phase = OrderPhase::kAfterBarrier;
     // The transport may still hold the earlier transmission.
     for (Buffer& fragment : push.fragments) fragment = Buffer::copy_from(fragment.get_bytes());
     return;

@@ -6,11 +6,18 @@
 #include "session/bulk_transfer.h"
 #include "session/commit_sender.h"
 #include "session/push_guard.h"
+#include "session/range_call.h"
 #include "session/recovery.h"
 
 namespace chainps {
 
 /// Stages a worker's pushes, up to kMaxPendingPushes at a time, and completes them in the order of submission.
+///
+/// Invariant: an ordered write (see is_ordered_write()) is applied after every push that was acknowledged to any worker
+/// before it began, and before every push that begins after it has completed. Other pushes are acknowledged while they
+/// are only staged, so it is sent after a barrier on its ranges, and completes once those have applied it. The barrier
+/// precedes the staging, because a recovery may commit a staged push at any time. No later push is sent meanwhile, so
+/// no staged fragment waits for a barrier, and barriers cannot wait for each other.
 class PushPipeline {
  public:
   using ReplyObserver = std::function<void(const Reply&)>;
@@ -36,6 +43,8 @@ class PushPipeline {
   void stop(const Status& reason);
 
  private:
+  enum class OrderPhase : uint8_t { kUnordered, kNeedsBarrier, kInBarrier, kAfterBarrier, kCommitted };
+
   struct Push final : RequestGroup {
     Push(PushPipeline& pipeline, std::vector<Buffer> fragments, uint64_t step, Completion completion);
     void handle_reply(const Reply& reply) override { pipeline.handle_stage_reply(*this, reply); }
@@ -46,6 +55,7 @@ class PushPipeline {
     std::vector<bool> is_fragment_sent;  // Under the current ballot.
     size_t fragment_window = 0;          // The fragments that each range has in flight.
     std::optional<BulkTransfer> bulk_transfer;
+    OrderPhase order_phase = OrderPhase::kUnordered;
     uint64_t step;
     bool keeps_last_step = step == 0;
     Completion completion;
@@ -62,6 +72,9 @@ class PushPipeline {
   void advance_window();
   void cancel_pushes_after_failure();
   [[nodiscard]] bool can_send_next_push() const;
+  /// Returns false if `push` must wait for a barrier.
+  bool pass_barrier(const Push& push);
+  void handle_barrier(const Status& status);
   /// Returns false if `push` must wait for the row of its guard.
   bool apply_guard(Push& push);
   void handle_guard_verification(const Status& status);
@@ -70,6 +83,8 @@ class PushPipeline {
   void send_next_fragment(Push& push, size_t index);
   void send_fragment(Push& push, const Buffer& fragment, uint64_t tag);
   void commit_push(const Push& push);
+  /// Asks the ranges of the committed `push` to apply it now.
+  void request_application(Push& push);
   void complete_first_push();
   void start_recovery();
   void handle_recovery(const Status& status);
@@ -83,6 +98,7 @@ class PushPipeline {
   Recovery recovery_;
   CommitSender commit_sender_;
   GuardVerifier guard_verifier_;
+  std::optional<BarrierCall> barrier_;  // Set while it runs.
   std::deque<Push> pushes_;
   size_t sent_count_ = 0;  // The length of the prefix of pushes_ that needs no sending under the current ballot.
   uint64_t last_sequence_ = 0;

@@ -37,8 +37,10 @@ void BatchCall::send_requests() {
 // any range's stop mark, so a cut that has a push begun after the sync() also has this worker's pushes before it.
 void BarrierCall::send_requests() {
   const Router& router = get_router();
-  send_request(
-      make_request({.operation = Operation::kBarrier, .worker = router.get_worker(), .commit = router.get_commit()}));
+  for (const Arc& arc : arcs_) {
+    send_request(make_request(
+        {.operation = Operation::kBarrier, .arc = arc, .worker = router.get_worker(), .commit = router.get_commit()}));
+  }
 }
 
 // A poll's tag is the index of the range's first barrier.

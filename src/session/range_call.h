@@ -40,14 +40,17 @@ class BatchCall final : public RangeCall {
   std::vector<Buffer> requests_;
 };
 
-/// Polls every range until each fragment that was staged before the call is applied or dropped.
+/// Polls the ranges in `arcs` until each fragment that was staged there before the call is applied or dropped.
 class BarrierCall final : public RangeCall {
  public:
-  using RangeCall::RangeCall;
+  BarrierCall(Router& router, Completion completion, std::vector<Arc> arcs = {Arc{}})
+      : RangeCall(router, std::move(completion)), arcs_(std::move(arcs)) {}
 
  private:
   void send_requests() override;
   void handle_success(const Reply& reply) override;
+
+  std::vector<Arc> arcs_;
 };
 
 }  // namespace chainps

@@ -43,6 +43,11 @@ void TableRecord::shorten_history() {
   earlier_settings.erase(earlier_settings.begin() + 1, earlier_settings.end() - kRecentVersionCount);
 }
 
+bool is_system_table(std::string_view name) {
+  return name.starts_with(kJobTablePrefix) || name.starts_with("chainps.queue") ||
+         name.starts_with("chainps.averaged/");
+}
+
 Status validate_alteration(const TableSpec& spec, const TableSettings& settings) {
   const Optimizer& optimizer = settings.optimizer;
   if (optimizer.kind != spec.optimizer.kind) {

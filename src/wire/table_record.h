@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
@@ -47,6 +48,12 @@ struct TableRecord {
 
   bool operator==(const TableRecord&) const = default;
 };
+
+/// Starts the name of the table in which python/chainps/torch/jobs/store.py keeps a job's local state.
+inline constexpr std::string_view kJobTablePrefix = "chainps.job/";
+
+/// Whether the table belongs to a job, a queue or an AveragedDense. Such rows refer to the workers of their cluster.
+bool is_system_table(std::string_view name);
 
 /// Returns kInvalidArgument unless the table of `spec` can take `settings`.
 Status validate_alteration(const TableSpec& spec, const TableSettings& settings);

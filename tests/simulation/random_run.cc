@@ -164,6 +164,7 @@ void restore_and_continue(Simulation& simulation) {
   context.cancel_undo_tasks();
   simulation.finish();
   check_churn_rows(simulation);
+  check_write_order(simulation);
   restore.check_replaced_workers();
 }
 
@@ -187,6 +188,7 @@ uint64_t run_seed(uint64_t seed, bool is_traced) {
   context.cancel_undo_tasks();
   simulation.finish();
   check_churn_rows(simulation);
+  check_write_order(simulation);
   if (!simulation.list_confirmed_checkpoints().empty()) restore_and_continue(simulation);
   return simulation.get_event_hash();
 }

@@ -20,6 +20,7 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
                             "checked_checkpoint",
                             "checked_churn_rows",
                             "checked_increment",
+                            "checked_write_order",
                             "commit_spans_entries",
                             "compaction",
                             "copy_abandoned",
@@ -138,7 +139,7 @@ INSTANTIATE_TEST_SUITE_P(
                     "connected_session_expires", "no_restore_acknowledgement", "lose_deletion",
                     "skip_row_behind_cursor", "apply_with_latest_definition", "push_mixes_definitions",
                     "increment_without_deletions", "increment_without_pushed_rows", "duplicate_ignores_arc",
-                    "merge_drops_fragments"),
+                    "merge_drops_fragments", "write_skips_barrier", "write_completes_when_staged"),
     [](const auto& test) { return test.param; });
 
 TEST_P(SeededBug, IsCaught) {

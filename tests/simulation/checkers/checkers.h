@@ -32,6 +32,9 @@ void check_checkpoint(const History& history, const Checkpointer& checkpointer, 
 /// left it, or absent after a deletion, also in the confirmed checkpoints. Each push has met one definition, which is
 /// no older than the alterations that had returned before it began.
 void check_churn_rows(Simulation& simulation);
+/// Reads the table of workload/shared_rows.h after Simulation::finish(). An assignment or deletion has erased all
+/// writes that had returned before it began, and none that began after it had returned, whichever workers made them.
+void check_write_order(Simulation& simulation);
 /// A table that only one worker changes is as that worker's last call left it, whatever copies of requests ran later.
 void check_private_tables(const History& history, const std::vector<TableRecord>& listed_tables);
 /// A server thread that sends `heartbeat_frame` reports no anonymous worker as expired that is connected to it.

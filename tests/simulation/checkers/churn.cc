@@ -13,8 +13,6 @@ namespace {
 
 using StoredValues = std::map<uint64_t, float>;  // By id.
 
-bool was_push_applied(const Call& push) { return contains_value(push.rows.front()->reads.back().pushes, &push); }
-
 /// Returns the writes of `row` that were applied since its last deletion, up to `last_step`, or nullopt if a push may
 /// have been applied in part.
 std::optional<std::vector<ChurnWrite>> list_effective_writes(const ChurnRow& row, uint64_t last_step) {

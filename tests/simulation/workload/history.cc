@@ -3,12 +3,15 @@
 #include <fmt/format.h>
 #include <boost/describe/enum.hpp>
 #include <boost/describe/enum_to_string.hpp>
+#include "base/containers.h"
 
 #include "runtime/trace.h"
 
 namespace chainps::simulation {
 
 BOOST_DESCRIBE_ENUM(CallKind, kOpen, kTableRequest, kPush, kPull, kFlush, kSync, kClose, kVerify)
+
+bool was_push_applied(const Call& push) { return contains_value(push.rows.front()->reads.back().pushes, &push); }
 
 std::string describe_call(const Call& call) {
   return fmt::format("{}({} '{}', step {}, {} to {})", boost::describe::enum_to_string(call.kind, "call"),

@@ -89,6 +89,18 @@ struct ChurnRow {
   std::vector<ChurnWrite> writes;
 };
 
+struct SharedWrite {
+  const Call* push = nullptr;  // As for ChurnWrite.
+  SectionKind kind{};
+};
+
+/// A row of the table of workload/shared_rows.h. Write i sets bit i of its value, unless it is a deletion.
+struct SharedRow {
+  uint64_t id = 0;
+  size_t max_write_count = 0;
+  std::vector<SharedWrite> writes;
+};
+
 struct Alteration {
   const Call* call = nullptr;
   DefinitionVersion version = 0;  // That the call has returned.
@@ -113,9 +125,14 @@ struct History {
   std::optional<TableRecord> churn_table;              // The first version that a worker has received.
   std::deque<ChurnRow> churn_rows;
   std::deque<Alteration> alterations;
+  std::optional<TableRecord> shared_table;
+  std::vector<SharedRow> shared_rows;
   /// Reads every row after all other calls have ended, so it is each row's last read. Null if a range is unavailable.
   const Call* final_pull = nullptr;
 };
+
+/// Whether the final pull has `push`, which must have tracked rows.
+bool was_push_applied(const Call& push);
 
 std::string describe_call(const Call& call);
 std::string describe_row(const TrackedRow& row);

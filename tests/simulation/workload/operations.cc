@@ -3,6 +3,7 @@
 #include "runtime/trace.h"
 #include "workload/churn.h"
 #include "workload/row_encoding.h"
+#include "workload/shared_rows.h"
 
 namespace chainps::simulation {
 namespace {
@@ -117,6 +118,7 @@ const std::vector<WorkerOperation>& list_operations() {
       {8, alter_churn_table},
       {15, delete_scratch_rows},
       {6, alter_scratch_policy},
+      {60, write_shared_row},
   };
   return operations;
 }
