@@ -1,17 +1,12 @@
 #include "chain/range_clock.h"
 
-#include <cmath>
-
 #include "base/test_hooks.h"
+#include "range/evictions.h"
 
 namespace chainps {
 namespace {
 
 constexpr Duration kTimeEntryInterval = 1s;
-/// Each eviction needs a sweep of the table, so it makes room for this fraction of the limit.
-constexpr uint64_t kEvictionMarginDivisor = 32;
-/// Most ids of a table with min_push_count never get a row, and a counter takes a fraction of a row's memory.
-constexpr double kMaxPushCountersPerRow = 4;
 
 }  // namespace
 
@@ -37,7 +32,7 @@ void RangeClock::advance_time() {
   due_time_ = transport_.get_time() + kTimeEntryInterval;
   TimeEntry entry{.advances_time = true,
                   .is_creation_suspended = log_.get_state().tables.is_creation_suspended() && !has_free_memory_()};
-  add_evictions(entry);
+  add_evictions(log_.get_state().tables, arc_, entry);
   append_entry(entry);
 }
 
@@ -47,25 +42,6 @@ void RangeClock::suspend_row_creation() {
   // The fragments that wait for this entry must not meet a resumption.
   due_time_ = std::max(due_time_, transport_.get_time() + kTimeEntryInterval / 2);
   append_entry({.is_creation_suspended = true});
-}
-
-void RangeClock::add_evictions(TimeEntry& entry) const {
-  const TableSet& tables = log_.get_state().tables;
-  for (const TableId table : tables.get_expiring_tables()) {
-    const std::optional<uint64_t> max_row_count = tables.get_row_policy(table).max_row_count;
-    if (!max_row_count) continue;
-    const RowTable& rows = *tables.find_table(table);
-    const double share = std::ceil(static_cast<double>(*max_row_count) * arc_.get_share());
-    if (static_cast<double>(rows.get_push_counter_count()) > kMaxPushCountersPerRow * share) {
-      record_probe("push_counters_reset");
-      entry.counter_resets.push_back(table);
-    }
-    if (static_cast<double>(rows.get_row_count()) <= share) continue;
-    record_probe("rows_evicted");
-    const auto row_limit = static_cast<uint64_t>(share);
-    entry.evictions.push_back(
-        {table, tables.get_version(table), rows.estimate_cutoff(row_limit - row_limit / kEvictionMarginDivisor)});
-  }
 }
 
 void RangeClock::append_entry(const TimeEntry& entry) {

@@ -29,7 +29,6 @@ class RangeClock {
   [[nodiscard]] bool is_resumption_pending() const { return is_last_entry_resumption_ && is_entry_pending(); }
 
  private:
-  void add_evictions(TimeEntry& entry) const;
   /// Decisions rest on the applied state, so that must include the previous one.
   [[nodiscard]] bool is_entry_pending() const { return log_.get_applied_index() < last_entry_index_; }
   void append_entry(const TimeEntry& entry);

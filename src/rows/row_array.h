@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/units.h"
@@ -61,6 +62,19 @@ class RowArray {
         __builtin_prefetch(later_record);
         visitor(record);
       }
+    }
+  }
+
+  /// Calls `visitor` with the record at each of `indexes` minus `first_index`. They must not descend.
+  template <class Visitor>
+  void for_each_record_at(std::span<const uint64_t> indexes, uint64_t first_index, const Visitor& visitor) const {
+    auto chunk = chunks_.begin();
+    size_t chunk_offset = 0;
+    for (const uint64_t index : indexes) {
+      const size_t offset = (index - first_index) * record_bytes_;
+      for (; offset - chunk_offset >= static_cast<size_t>(chunk->end - chunk->begin); ++chunk)
+        chunk_offset += chunk->end - chunk->begin;
+      visitor(chunk->begin + (offset - chunk_offset));
     }
   }
 

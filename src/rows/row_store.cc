@@ -78,6 +78,28 @@ uint64_t RowStore::count_records(const Arc& arc) const {
   return count;
 }
 
+std::vector<WriteRank> RowStore::read_write_ranks(std::span<const uint64_t> indexes) const {
+  // The second loop has only independent loads, whose cache misses overlap.
+  std::vector<std::pair<const StorePartition*, const std::byte*>> records;
+  records.reserve(indexes.size());
+  for (uint64_t first_index = 0; const Partition& partition : partitions_) {
+    const size_t count = std::ranges::lower_bound(indexes, first_index + partition->get_row_count()) - indexes.begin();
+    partition->get_records().for_each_record_at(indexes.first(count), first_index, [&](const std::byte* record) {
+      records.emplace_back(partition.get(), record);
+    });
+    indexes = indexes.subspan(count);
+    first_index += partition->get_row_count();
+  }
+  CHAINPS_CHECK(indexes.empty());
+  std::vector<WriteRank> ranks;
+  ranks.reserve(records.size());
+  for (const auto& [partition, record] : records) {
+    const RingPosition position = get_position(read_record_id(record));
+    ranks.push_back(get_write_rank(partition->get_rebased_time(record, position), position));
+  }
+  return ranks;
+}
+
 void RowStore::obtain_records(std::span<const uint64_t> ids, ObtainedRecord* records) {
   struct Insertion {
     RingPosition position;

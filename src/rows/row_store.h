@@ -99,6 +99,9 @@ class RowStore {
     return find_record(id);
   }
   [[nodiscard]] uint64_t count_records(const Arc& arc) const;
+  /// Returns the ranks, on the range's clock, of the records at `indexes` in the order of this layout. They must not
+  /// descend, and must be below get_row_count().
+  [[nodiscard]] std::vector<WriteRank> read_write_ranks(std::span<const uint64_t> indexes) const;
 
   struct PartitionView {
     const StorePartition& rows;

@@ -240,24 +240,6 @@ void RowTable::raise_cutoff(WriteRank cutoff, ExpiryCause cause) {
   expiry_cause_ = cause;
 }
 
-WriteRank RowTable::estimate_cutoff(uint64_t row_count) const {
-  constexpr size_t kMinSampleCount = 4096;
-  CHAINPS_CHECK(row_count < get_row_count());
-  std::vector<WriteRank> ranks;
-  // A partition is a uniform sample, because positions are hashes.
-  for (std::optional<RingPosition> position = 0; position && ranks.size() < kMinSampleCount;) {
-    const RowStore::PartitionView partition = rows_.view_partition(*position);
-    partition.rows.for_each_record([&](const std::byte* record, RingPosition record_position) {
-      ranks.push_back(get_write_rank(record, record_position));
-    });
-    position = partition.next_position;
-  }
-  const auto kept_count = static_cast<ptrdiff_t>(row_count * ranks.size() / get_row_count());
-  const auto newest_expired = ranks.end() - kept_count - 1;
-  std::ranges::nth_element(ranks, newest_expired);
-  return *newest_expired + 1;
-}
-
 void RowTable::count_expired_rows(size_t row_count) {
   (expiry_cause_ == ExpiryCause::kTtl ? discard_counts_.expired_rows : discard_counts_.evicted_rows) += row_count;
 }

@@ -132,8 +132,6 @@ class RowTable {
   }
   /// Expires the records below `cutoff`, except those of the current time.
   void raise_cutoff(WriteRank cutoff, ExpiryCause cause);
-  /// Estimates, from a sample, the cutoff that leaves `row_count` rows, which is less than get_row_count().
-  [[nodiscard]] WriteRank estimate_cutoff(uint64_t row_count) const;
   [[nodiscard]] bool needs_sweep() const { return swept_cutoff_ < cutoff_ || awaits_rebase_; }
   /// Frees the expired records of the next partition. Returns the number of records that it has examined.
   size_t sweep_partition();

@@ -107,6 +107,7 @@ class alignas(kCacheLineBytes) StorePartition {
     const PositionFunction get_position = get_position_;  // The visitor's stores could alias the member.
     records_.for_each_record([&](std::byte* record) { visitor(record, get_position(read_record_id(record))); });
   }
+  [[nodiscard]] const RowArray& get_records() const { return records_; }
   /// In the order of their positions.
   [[nodiscard]] std::vector<PositionedRecord> list_records() const;
 

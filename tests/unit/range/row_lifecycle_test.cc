@@ -7,6 +7,7 @@
 #include "range/listing.h"
 #include "range/stream_messages.h"
 #include "rows/heap_memory.h"
+#include "rows/rank_sample.h"
 #include "unit/wire/request_builder.h"
 
 namespace chainps {
@@ -128,7 +129,7 @@ TEST_F(RowLifecycleTest, AnEvictionKeepsTheRowsThatWereWrittenLast) {
     push_rows(ids);
     advance_time(1);
   }
-  const WriteRank cutoff = get_rows().estimate_cutoff(15'000);
+  const WriteRank cutoff = RankSample(get_rows(), RecordKind::kRow, 0).select_cutoff(15'000, 0);
   get_tables().apply_time_entry({.advances_time = true, .evictions = {{kTable, 1, cutoff}}});
   EXPECT_EQ(list_ids(get_tables()).size(), 30'000) << "an eviction for another version of the table took effect";
   get_tables().apply_time_entry({.advances_time = true, .evictions = {{kTable, 0, cutoff}}});
