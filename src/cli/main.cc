@@ -25,7 +25,18 @@ constexpr std::array<std::string_view, 4> kNumberTypeNames = {"FLOAT", "N", "SIZ
 std::string normalize_number(std::string value) {
   if (value.find(',') != std::string::npos)
     throw CLI::ValidationError(fmt::format("a number must have no comma, got {:?}", value));
-  while (value.size() > 1 && value[0] == '0' && value[1] >= '0' && value[1] <= '9') value.erase(0, 1);
+  const size_t first = std::min(value.find_first_not_of(" \t+-"), value.size());
+  while (value[first] == '0' && value[first + 1] >= '0' && value[first + 1] <= '9') value.erase(first, 1);
+  return value;
+}
+
+/// CLI11 would read an argument in square brackets as a list. No real argument can contain the byte that hides its end.
+std::string escape_list_syntax(const std::string& argument) {
+  return argument.ends_with(']') ? argument + '\0' : argument;
+}
+
+std::string unescape_list_syntax(std::string value) {
+  std::erase(value, '\0');
   return value;
 }
 
@@ -50,6 +61,7 @@ void add_value_checks(CLI::App& command) {
     const std::string type_name = option->get_type_name();
     // A transform runs first, before the conversion of a size's unit.
     if (contains_value(kNumberTypeNames, type_name.substr(0, type_name.find(':')))) option->transform(normalize_number);
+    if (option->get_expected_max() > 0) option->transform(unescape_list_syntax);
   }
   for (CLI::App* subcommand : command.get_subcommands({})) add_value_checks(*subcommand);
 }
@@ -94,7 +106,9 @@ int run_command_line(int argc, char** argv) {
   try {
     apply_log_level_variable();
     variables = add_environment_options(app, arguments);
-    app.parse(std::vector(arguments.rbegin(), arguments.rend()));
+    std::vector<std::string> reversed_arguments(arguments.size());
+    std::ranges::transform(arguments, reversed_arguments.rbegin(), escape_list_syntax);
+    app.parse(std::move(reversed_arguments));
     // Checked here because CLI11's own check would not name a misspelt subcommand.
     if (app.get_subcommands().empty()) throw CLI::RequiredError("a subcommand (see --help)");
     return EXIT_SUCCESS;

@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/text_table.h"
+#include "os/ids_file.h"
 
 namespace chainps {
 namespace {
@@ -31,13 +32,7 @@ std::vector<std::string> collect_shard_names(const QueueArguments& arguments) {
     return names;
   }
   std::ifstream file(arguments.shards_file == "-" ? "/dev/stdin" : arguments.shards_file);
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-  for (std::string line; std::getline(file, line);) {
-    if (line.starts_with(kByteOrderMark)) line.erase(0, kByteOrderMark.size());
-    if (line.ends_with('\r')) line.pop_back();
-    if (!line.empty()) names.push_back(line);
-  }
-  if (!file.eof()) throw_error(StatusCode::kIoError, "--shards-file {:?} cannot be read", arguments.shards_file);
+  std::ranges::move(parse_shards_file(file, arguments.shards_file), std::back_inserter(names));
   return names;
 }
 

@@ -121,7 +121,8 @@ class AlterationOptions {
       const auto [end, error] =
           std::from_chars(text.data(), text.data() + text.size(), (spec.row_policy.*field).emplace());
       if (error != std::errc{} || end != text.data() + text.size())
-        throw_error(StatusCode::kInvalidArgument, "{} must be a positive number or none, got {:?}", name, text);
+        throw_error(StatusCode::kInvalidArgument, "{} must be a positive {} or none, got {:?}", name,
+                    std::is_integral_v<Number> ? "integer in digits" : "number", text);
     });
   }
 

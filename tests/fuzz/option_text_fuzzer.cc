@@ -7,7 +7,7 @@
 #include "fuzz/fuzz_target.h"
 #include "os/ids_file.h"
 
-// An input is an --ids-file and a list of retention rules, one per line, at once.
+// An input is an --ids-file, a --shards-file and a list of retention rules, one per line, at once.
 namespace chainps {
 namespace {
 
@@ -23,6 +23,12 @@ void check_ids_file(const std::string& text) {
   std::string windows_text = "\xEF\xBB\xBF";
   for (const uint64_t id : ids) windows_text += std::to_string(static_cast<int64_t>(id)) + "\r\n";
   CHAINPS_CHECK(parse_ids(windows_text) == ids);
+}
+
+void check_shards_file(const std::string& text) {
+  std::istringstream input(text);
+  for (const std::string& name : parse_shards_file(input, "shards.txt"))
+    CHAINPS_CHECK(!name.empty() && name.find_first_of("\t\r\n") == std::string::npos && name.back() != ' ');
 }
 
 void check_retention_rules(const std::string& text) {
@@ -42,7 +48,7 @@ void check_retention_rules(const std::string& text) {
 
 std::vector<FuzzInput> generate_seeds() {
   std::vector<FuzzInput> seeds;
-  for (const std::string_view text : {"\xEF\xBB\xBF-1\r\n7 7\n18446744073709551615", "90s:3\n10m:6\n1h:24\n7d:4"}) {
+  for (const std::string_view text : {"\xEF\xBB\xBF-1\r\n7\r 7\n18446744073709551615", "90s:3\n10m:6\n1h:24\n7d:4"}) {
     const auto bytes = std::as_bytes(std::span(text));
     seeds.emplace_back(bytes.begin(), bytes.end());
   }
@@ -51,7 +57,7 @@ std::vector<FuzzInput> generate_seeds() {
 
 void run_input(std::span<const std::byte> input) {
   const std::string text(reinterpret_cast<const char*>(input.data()), input.size());
-  for (const auto check_text : {check_ids_file, check_retention_rules}) {
+  for (const auto check_text : {check_ids_file, check_shards_file, check_retention_rules}) {
     try {
       check_text(text);
     } catch (const Error& error) {

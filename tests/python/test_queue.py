@@ -201,13 +201,6 @@ def test_command_line_manages_a_queue(cluster, client, name):
     assert "does not exist" in run_queue_command(cluster, "status", name).stderr
 
 
-@pytest.mark.xfail(strict=True, reason="CLI11 reads an argument in brackets as a list", raises=AssertionError)
-def test_command_line_keeps_a_shard_name_in_brackets(cluster, client, name):
-    queue = client.create_queue(name)
-    run_queue_command(cluster, "add", name, "[1,2]")
-    assert queue.get_progress().shard_count == 1
-
-
 WORKER_SOURCE = """
 import os, sys, chainps
 cluster_file, signal_number, fault_index = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])

@@ -69,9 +69,7 @@ def test_the_command_deletes_all_ids_of_a_file_or_none(cluster, client, name, tm
         command = ["chainps", "delete-rows", "--cluster", cluster.cluster_file, "--ids-file", tmp_path / "ids"]
         return subprocess.run([*command, *(f"--table={name}" for name in names)], capture_output=True, text=True)
 
-    assert (
-        'id number 2 must be a decimal 64-bit integer, got "3.0"' in run_delete_rows(b"2\n3.0\n", tables[0].name).stderr
-    )
+    assert 'line 2 must be one decimal 64-bit integer, got "3.0"' in run_delete_rows(b"2\n3.0\n", tables[0].name).stderr
     assert "does not exist" in run_delete_rows(b"2\n", tables[0].name, "missing").stderr
     content = b"\xef\xbb\xbf1\r\n\r\n-1\r\n18446744073709551614\r\n1"
     assert run_delete_rows(content, *(table.name for table in tables)).returncode == 0
