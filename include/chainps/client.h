@@ -69,6 +69,7 @@ struct TablePush {
   /// Instead of `values`: the bits of bfloat16 values. Such gradients take half the bytes in transit, unless `ids` has
   /// duplicates, whose sums are exact in float32, and ClientOptions::bfloat16 is false.
   std::span<const uint16_t> bfloat16_values = {};
+  std::optional<LearningRateScale> learning_rate_scale = {};  // Requires `learning_rate`, and atomicity "push".
 };
 
 /// One table's part of a deletion.
@@ -208,6 +209,8 @@ class Client {
   void report_metrics(const std::map<std::string, double>& values);
   /// Identifies this worker in the result of list_workers().
   [[nodiscard]] uint64_t get_worker_hash() const;
+  /// Whether a push is pending or has failed, and neither its error nor a timeout has reached the caller.
+  [[nodiscard]] bool has_unreported_pushes() const;
   /// Returns the counters as of the last completed call.
   [[nodiscard]] ClientCounters get_counters() const;
   [[nodiscard]] std::shared_ptr<EventLoopThread> get_io_thread() const;

@@ -116,6 +116,14 @@ struct TableSpec {
   bool operator==(const TableSpec&) const = default;
 };
 
+/// Lets alter_table() reach a caller that sets the learning rate of each push, such as a PyTorch scheduler.
+struct LearningRateScale {
+  float declared_rate = 0;  // The table's rate as the caller knows it.
+  float factor = 1;         // While the table has another rate, a push uses that times this, not its `learning_rate`.
+
+  bool operator==(const LearningRateScale&) const = default;
+};
+
 /// What Client::alter_table() replaces. An empty field keeps its current value.
 struct TableAlteration {
   std::optional<Optimizer> optimizer;  // With the table's kind and initial_accumulator.

@@ -35,6 +35,13 @@ _WHOLE_TENSOR = np.empty(0, np.uint64)
 pull_counts = collections.Counter[str]()
 
 
+class ScaledRate(float):
+    """The learning rate of a push while its table has `declared_rate`, and otherwise the table's times `factor`."""
+
+    declared_rate: float
+    factor: float
+
+
 class Table:
     """A sparse table with a row of `dim` float32 values for every 64-bit id, or a dense tensor.
 
@@ -51,6 +58,7 @@ class Table:
         self.name = spec.name
         self.dim = spec.dim
         self.lr = shorten_float(spec.optimizer.learning_rate)
+        self._declared_lr = self.lr  # For a module, the rate in its program, which alter_table() may have replaced.
         self.shape = tuple(spec.tensor_shape) or None  # None for a sparse table.
 
     def __repr__(self) -> str:
@@ -162,4 +170,6 @@ class Table:
         id_array, shape = self._select_rows(update[0])
         convert = convert_gradients if parameter == "gradients" else convert_values
         values = convert(f"{parameter} of table {self.name!r}", update[1], shape)
+        if isinstance(lr, ScaledRate):
+            return self._native, id_array, values, (lr, lr.declared_rate, lr.factor)
         return self._native, id_array, values, None if lr is None else convert_float("lr", lr)

@@ -30,8 +30,10 @@ using Array = py::array_t<Element, py::array::c_style>;
 /// Float32 values, or the bits of bfloat16 values. It is never converted, because a copy would lose what a pull writes.
 using Values = py::array;
 using Pulls = std::vector<std::tuple<Table, Array<uint64_t>, Values>>;
+/// A learning rate, and the fields of its LearningRateScale.
+using ScaledRate = std::tuple<float, float, float>;
 /// The learning rate of a part of a push, or its kind.
-using PushSetting = std::variant<std::monostate, WriteKind, float, GuardedAssignment>;
+using PushSetting = std::variant<std::monostate, WriteKind, float, ScaledRate, GuardedAssignment>;
 using Pushes = std::vector<std::tuple<Table, Array<uint64_t>, Values, PushSetting>>;
 using WithoutGil = py::call_guard<GilRelease>;
 
@@ -123,6 +125,10 @@ std::vector<TablePush> convert_pushes(const Pushes& pushes) {
       push.values = view_input<float>(values);
     }
     if (const auto* learning_rate = std::get_if<float>(&setting)) push.learning_rate = *learning_rate;
+    if (const auto* rate = std::get_if<ScaledRate>(&setting)) {
+      push.learning_rate = std::get<0>(*rate);
+      push.learning_rate_scale = {std::get<1>(*rate), std::get<2>(*rate)};
+    }
     if (const auto* kind = std::get_if<WriteKind>(&setting)) push.kind = *kind;
     if (const auto* assignment = std::get_if<GuardedAssignment>(&setting)) {
       push.kind = WriteKind::kAssign;
@@ -321,6 +327,8 @@ void bind_tables(py::module_& module) {
       .def("get_state_dim", &get_state_dim);
   py::class_<Table>(module, "Table")
       .def("get_spec", &Table::get_spec)
+      .def("get_first_learning_rate",
+           [](const Table& table) { return table.get_handle()->record.get_optimizer(0).learning_rate; })
       .def("get_id", [](const Table& table) { return to_underlying(table.get_handle()->record.id); })
       .def("get_cluster_id", [](const Table& table) { return to_underlying(table.get_handle()->cluster_id); });
   py::enum_<WriteKind>(module, "WriteKind")

@@ -114,6 +114,7 @@ std::vector<PushPart> make_push_parts(ClusterId cluster_id, const std::vector<Ta
   for (const TablePush& push : pushes) {
     const TableHandle& table = get_handle(cluster_id, push.table);
     throw_if_error(validate_learning_rate(push.learning_rate.value_or(0)));
+    if (push.learning_rate_scale) throw_if_error(validate_learning_rate(push.learning_rate_scale->factor));
     const SectionKind part_kind = select_section_kind(push.kind, kind);
     const size_t element_count = count_values(table, "values", push.values.size(), push.bfloat16_values.size());
     const auto ids = select_ids(table, part_kind, push.ids, "values", element_count);
@@ -122,7 +123,8 @@ std::vector<PushPart> make_push_parts(ClusterId cluster_id, const std::vector<Ta
                      push.values,
                      part_kind,
                      push.learning_rate,
-                     {reinterpret_cast<const Bfloat16*>(push.bfloat16_values.data()), push.bfloat16_values.size()}});
+                     {reinterpret_cast<const Bfloat16*>(push.bfloat16_values.data()), push.bfloat16_values.size()},
+                     push.learning_rate_scale});
   }
 
   const auto get_table_id = [](const PushPart& part) { return part.table->id; };

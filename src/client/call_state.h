@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "chainps/future.h"
+#include "session/known_tables.h"
 
 namespace chainps {
 
@@ -20,6 +21,7 @@ struct CallState {
   size_t byte_count = 0;                // Counts against ClientOptions::max_pending_bytes.
   bool is_flush = false;
   std::shared_ptr<PushGuard> guard;
+  ScaledParts scaled_parts;             // The I/O thread takes them.
   std::shared_ptr<CallState> original;  // For the repeat of a push that has a completion of its own.
 
   // Written by StepTracker, under the client's mutex.

@@ -86,6 +86,8 @@ PreparedPush prepare_push(const ClientCore& core, const std::vector<TablePush>& 
   const std::vector<PushPart> parts = make_push_parts(core.get_cluster_id(), pushes, kind);
   const Call call = make_call({.fingerprint = 0}, std::move(completion));
   for (const TablePush& push : pushes) {
+    if (push.learning_rate_scale && (!push.learning_rate || core.get_options().atomicity != Atomicity::kPush))
+      throw Error(StatusCode::kInvalidArgument, R"(learning_rate_scale requires learning_rate, and atomicity "push")");
     if (!push.guard) continue;
     if (call->guard || core.get_options().atomicity != Atomicity::kPush) {
       throw Error(StatusCode::kInvalidArgument,
@@ -103,6 +105,7 @@ PreparedPush prepare_push(const ClientCore& core, const std::vector<TablePush>& 
                                              {.rounds_gradients = core.get_options().bfloat16,
                                               .pool = select_pool(core, parts),
                                               .fingerprint = &*call->fingerprint});
+  call->scaled_parts = list_scaled_parts(parts);
   core.get_recorder().record_push(parts, TimePoint::clock::now());
   for (const Buffer& fragment : fragments) call->byte_count += fragment.size() + kRequestOverheadBytes;
   return {call, std::move(fragments)};

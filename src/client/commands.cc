@@ -14,7 +14,8 @@ struct CommandStarter {
   }
 
   void operator()(PushCommand& command) const {
-    session.push(std::move(command.fragments), call->step, make_completion(call), call->guard);
+    session.push(std::move(command.fragments), call->step, make_completion(call), call->guard,
+                 std::move(call->scaled_parts));
   }
 
   void operator()(PushWithoutStepCommand& command) const {
@@ -22,8 +23,9 @@ struct CommandStarter {
   }
 
   void operator()(PushPullCommand& command) const {
-    command.pull->id = session.push_pull(std::move(command.fragments), call->step, make_completion(call),
-                                         std::move(command.plan), make_completion(command.pull), call->guard);
+    command.pull->id =
+        session.push_pull(std::move(command.fragments), call->step, make_completion(call), std::move(command.plan),
+                          make_completion(command.pull), call->guard, std::move(call->scaled_parts));
   }
 
   void operator()(PullAfterPushCommand& command) const {

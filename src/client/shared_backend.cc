@@ -163,7 +163,7 @@ SharedRowsCommand make_shared_pull(SegmentPool& segments, std::span<const PullPa
 SharedRowsCommand make_shared_push(SegmentPool& segments, std::span<const PushPart> parts, uint64_t& fingerprint) {
   SharedRowsCommand command{.operation = RankOperation::kPush};
   for (const PushPart& part : parts)
-    command.parts.push_back({*part.table, part.kind, part.learning_rate, part.ids.size()});
+    command.parts.push_back({*part.table, part.kind, part.learning_rate, part.ids.size(), part.learning_rate_scale});
   const std::vector<SharedRows> rows = allocate_shared_rows(segments, command);
   for (size_t index = 0; index < parts.size(); ++index) {
     const PushPart& part = parts[index];

@@ -1,5 +1,6 @@
 #include "session/known_tables.h"
 
+#include "base/containers.h"
 #include "wire/sections.h"
 
 namespace chainps {
@@ -15,7 +16,7 @@ const TableRecord* KnownTables::find_table(TableId table) const {
   return entry == tables_.end() ? nullptr : &entry->second;
 }
 
-void KnownTables::update_fragment(const Buffer& fragment) const {
+void KnownTables::update_fragment(const Buffer& fragment, const ScaledParts& scaled_parts) const {
   if (!has_altered_table_) return;
   for (size_t offset = sizeof(RequestHeader); offset < fragment.size();) {
     auto& section = *reinterpret_cast<SectionHeader*>(fragment.data() + offset);
@@ -23,7 +24,12 @@ void KnownTables::update_fragment(const Buffer& fragment) const {
     const TableRecord* table = find_table(section.table);
     if (table == nullptr || !section.has_gradients()) continue;
     section.definition_version = table->get_version();
-    if (section.has_default_learning_rate != 0) section.learning_rate = table->spec.optimizer.learning_rate;
+    const float rate = table->spec.optimizer.learning_rate;
+    if (section.has_default_learning_rate != 0) {
+      section.learning_rate = rate;
+    } else if (const ScaledPart* part = find_element(scaled_parts, section.table, &ScaledPart::table)) {
+      section.learning_rate = rate == part->scale.declared_rate ? part->learning_rate : rate * part->scale.factor;
+    }
   }
 }
 

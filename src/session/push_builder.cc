@@ -162,6 +162,15 @@ Buffer build_placeholder(const RangeIndex& ranges) {
 
 }  // namespace
 
+ScaledParts list_scaled_parts(std::span<const PushPart> parts) {
+  ScaledParts scaled_parts;
+  for (const PushPart& part : parts) {
+    if (part.learning_rate && part.learning_rate_scale)
+      scaled_parts.push_back({part.table->id, *part.learning_rate, *part.learning_rate_scale});
+  }
+  return scaled_parts;
+}
+
 bool is_ordered_write(const Buffer& fragment) {
   return get_header<RequestHeader>(fragment).sequence == kOrderedWriteMark;
 }

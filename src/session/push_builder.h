@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "session/known_tables.h"
 #include "session/row_partition.h"
 
 namespace chainps {
@@ -16,6 +17,7 @@ struct PushPart {
   SectionKind kind = SectionKind::kGradients;
   std::optional<float> learning_rate;
   std::span<const Bfloat16> bfloat16_values = {};  // If not empty, it replaces `values`.
+  std::optional<LearningRateScale> learning_rate_scale = {};
 };
 
 struct PushBuildOptions {
@@ -32,6 +34,8 @@ struct PushBuildOptions {
 /// invalid value or too many bytes.
 std::vector<Buffer> build_push(const RangeIndex& ranges, std::span<const PushPart> parts,
                                const PushBuildOptions& options = {});
+
+ScaledParts list_scaled_parts(std::span<const PushPart> parts);
 
 /// Whether a fragment of build_push(), which has not been sent, belongs to an ordered write: a push that has anything
 /// but gradients for a table that is no system table. Queues and jobs order their own rows, by leases and fences.

@@ -50,11 +50,12 @@ PushPipeline::PushPipeline(Router& router, WorkerId worker, OwnerNumber owner, A
 }
 
 void PushPipeline::submit_push(std::vector<Buffer> fragments, uint64_t step, Completion completion,
-                               ReplyObserver observer, std::shared_ptr<PushGuard> guard) {
+                               ReplyObserver observer, std::shared_ptr<PushGuard> guard, ScaledParts scaled_parts) {
   if (!stop_reason_.is_ok()) return completion(stop_reason_);
   Push& push = pushes_.emplace_back(*this, std::move(fragments), step, std::move(completion));
   push.observer = std::move(observer);
   push.guard = std::move(guard);
+  push.scaled_parts = std::move(scaled_parts);
   if (!push.fragments.empty() && is_ordered_write(push.fragments.front()))
     push.order_phase = is_bug_seeded("write_skips_barrier") ? OrderPhase::kAfterBarrier : OrderPhase::kNeedsBarrier;
   advance_window();
@@ -203,7 +204,7 @@ void PushPipeline::send_push(Push& push) {
   CHAINPS_CHECK(is_open_ && !recovery_.has_pending_requests());
   push.sequence = ++last_sequence_;
   if (push.keeps_last_step) push.step = router_.get_commit().step;
-  for (const Buffer& fragment : push.fragments) router_.get_tables().update_fragment(fragment);
+  for (const Buffer& fragment : push.fragments) router_.get_tables().update_fragment(fragment, push.scaled_parts);
   size_t byte_count = 0;
   for (const Buffer& fragment : push.fragments) byte_count += fragment.size();
   if (byte_count >= kMinLargeCallBytes && !push.bulk_transfer) push.bulk_transfer.emplace(router_);

@@ -28,7 +28,7 @@ class PushPipeline {
 
   /// `observer` receives the acknowledgement of each fragment. With `step` 0, the session keeps its last step.
   void submit_push(std::vector<Buffer> fragments, uint64_t step, Completion completion, ReplyObserver observer = {},
-                   std::shared_ptr<PushGuard> guard = {});
+                   std::shared_ptr<PushGuard> guard = {}, ScaledParts scaled_parts = {});
   /// Calls `completion` once every push submitted so far has completed.
   void await_pushes(Completion completion);
   /// Has the next guarded push read the row of its guard again.
@@ -61,6 +61,7 @@ class PushPipeline {
     Completion completion;
     ReplyObserver observer;
     std::shared_ptr<PushGuard> guard;
+    ScaledParts scaled_parts;
     uint64_t sequence = 0;               // 0 until the push is sent under the current ballot.
     Status outcome;                      // While there are fragments, a refusal that recovery may still overrule.
     std::optional<Duration> start_time;  // Set when its first large fragment is sent. A recovery keeps it.

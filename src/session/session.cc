@@ -47,10 +47,11 @@ CallId Session::request_tables(TableAction action, const TableSpec& spec, Tables
 }
 
 void Session::push(std::vector<Buffer> fragments, uint64_t step, Completion completion,
-                   std::shared_ptr<PushGuard> guard) {
+                   std::shared_ptr<PushGuard> guard, ScaledParts scaled_parts) {
   if (!stop_reason_.is_ok()) return completion(stop_reason_);
   if (reporter_) reporter_->measure_push(completion);
-  pipeline_->submit_push(std::move(fragments), step, std::move(completion), {}, std::move(guard));
+  pipeline_->submit_push(std::move(fragments), step, std::move(completion), {}, std::move(guard),
+                         std::move(scaled_parts));
 }
 
 CallId Session::push_without_step(std::vector<Buffer> fragments, Completion completion,
@@ -73,7 +74,7 @@ CallId Session::pull(PullPlan plan, Completion completion) {
 }
 
 CallId Session::push_pull(std::vector<Buffer> fragments, uint64_t step, Completion push_completion, PullPlan plan,
-                          Completion pull_completion, std::shared_ptr<PushGuard> guard) {
+                          Completion pull_completion, std::shared_ptr<PushGuard> guard, ScaledParts scaled_parts) {
   if (!stop_reason_.is_ok()) push_completion(stop_reason_);
   if (reporter_) {
     reporter_->measure_push(push_completion);
@@ -95,7 +96,7 @@ CallId Session::push_pull(std::vector<Buffer> fragments, uint64_t step, Completi
         [this, call, pull](const Reply& reply) {
           if (calls_.contains(call)) pull->handle_fused_reply(reply);
         },
-        std::move(guard));
+        std::move(guard), std::move(scaled_parts));
   });
 }
 

@@ -65,14 +65,15 @@ class Session {
 
   /// kOk means acknowledged. kResourceExhausted, kNotFound and kInvalidArgument mean that no row has changed (with
   /// Atomicity::kPush). After any other status the outcome is unknown.
-  void push(std::vector<Buffer> fragments, uint64_t step, Completion completion, std::shared_ptr<PushGuard> guard = {});
+  void push(std::vector<Buffer> fragments, uint64_t step, Completion completion, std::shared_ptr<PushGuard> guard = {},
+            ScaledParts scaled_parts = {});
   /// Like push(), but the session keeps its last step. Finishing the call early does not withdraw the push.
   CallId push_without_step(std::vector<Buffer> fragments, Completion completion, std::shared_ptr<PushGuard> guard = {});
   CallId pull(PullPlan plan, Completion completion);
   /// Pushes, and pulls rows that reflect the push, with shared requests where possible. Returns the pull, which
   /// completes after the push and fails if that does. Without `fragments`, the pull follows the earlier pushes.
   CallId push_pull(std::vector<Buffer> fragments, uint64_t step, Completion push_completion, PullPlan plan,
-                   Completion pull_completion, std::shared_ptr<PushGuard> guard = {});
+                   Completion pull_completion, std::shared_ptr<PushGuard> guard = {}, ScaledParts scaled_parts = {});
   /// Decides the pending pushes of `worker`, whose later pushes then verify their guards. It may be this worker.
   CallId fence_worker(WorkerId worker, Completion completion);
   CallId flush(Completion completion);

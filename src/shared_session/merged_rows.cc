@@ -119,6 +119,17 @@ std::vector<Buffer> build_merged_push(const RangeIndex& ranges, const RankCalls&
   }
 }
 
+// As for the learning rate, the first rank with rows stands for all.
+ScaledParts list_scaled_parts(const RankCalls& calls) {
+  ScaledParts scaled_parts;
+  for (const auto& [key, shares] : group_shares(calls)) {
+    const SharedPart& part = *shares.front().part;
+    if (part.learning_rate && part.learning_rate_scale)
+      scaled_parts.push_back({part.table.id, *part.learning_rate, *part.learning_rate_scale});
+  }
+  return scaled_parts;
+}
+
 MergedPull::MergedPull(RankCalls calls, const MergeOptions& options)
     : calls_(std::move(calls)), options_{options.bfloat16, select_merge_pool(calls_, options)} {
   TaskGroup id_copies(nullptr);

@@ -31,6 +31,8 @@ struct MergeOptions {
 /// `calls`, and of assigned values the last is used. Throws kInvalidArgument if the ranks disagree about a table.
 std::vector<Buffer> build_merged_push(const RangeIndex& ranges, const RankCalls& calls, const MergeOptions& options);
 
+ScaledParts list_scaled_parts(const RankCalls& calls);
+
 /// One pull of the union of the ids of several calls.
 class MergedPull {
  public:

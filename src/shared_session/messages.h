@@ -56,6 +56,7 @@ struct SharedPart {
   SectionKind kind = SectionKind::kRead;
   std::optional<float> learning_rate;
   uint64_t row_count = 0;
+  std::optional<LearningRateScale> learning_rate_scale = {};
 };
 
 struct RankRequest {

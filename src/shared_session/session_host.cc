@@ -183,14 +183,16 @@ void SessionHost::send_step(const std::shared_ptr<Step>& step, const RankCalls& 
   std::vector<Buffer> fragments = build_fragments(step->pushes);
   const uint64_t step_number = step->pushes.front()->request.step;
   const auto complete_push = [this, step](const Status& status) { finish_step(*step, status); };
-  if (pulls.empty()) return session_.push(std::move(fragments), step_number, complete_push);
+  if (pulls.empty())
+    return session_.push(std::move(fragments), step_number, complete_push, {}, list_scaled_parts(step->pushes));
 
   add_tables(pulls);
   const auto pull = merge_pulls(pulls);
   PullPlan plan = pull->make_plan(*session_.get_range_index());
   track_call(pulls, [&] {
-    return session_.push_pull(std::move(fragments), step_number, complete_push, std::move(plan),
-                              [this, pull](const Status& status) { finish_pull(*pull, status); });
+    return session_.push_pull(
+        std::move(fragments), step_number, complete_push, std::move(plan),
+        [this, pull](const Status& status) { finish_pull(*pull, status); }, {}, list_scaled_parts(step->pushes));
   });
 }
 

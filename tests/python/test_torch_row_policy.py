@@ -70,7 +70,7 @@ def test_run_once_deletes_once_and_reads_its_deletion(cluster, name):
     assert read_counts(cluster, name, 2) == [2, 1]
 
 
-def test_an_unchanged_job_resumes_with_its_own_rate_after_an_alteration(cluster, name):
+def test_an_unchanged_job_resumes_with_the_new_rate_after_an_alteration(cluster, name):
     for crash_index in (0, None):
         with open_attempt(cluster, name) as client:
             model = Embedding(1, 1, client=client, name=name, **COUNTER_OPTIONS)
@@ -79,6 +79,6 @@ def test_an_unchanged_job_resumes_with_its_own_rate_after_an_alteration(cluster,
                 increment_rows(model, optimizer, [0])
                 crash_if(index == crash_index)
         with cluster.connect() as operator:
-            altered = chainps.SGD(lr=100, weight_decay=0.5)
+            altered = chainps.SGD(lr=4, weight_decay=0.125)
             operator.alter_table(name, optimizer=altered, row_policy=chainps.RowPolicy(ttl_s=3600))
-    assert read_counts(cluster, name, 1) == [1 + (1 - 0.5)]
+    assert read_counts(cluster, name, 1) == [1 + 4 * (1 - 0.125)]

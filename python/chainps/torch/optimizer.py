@@ -4,6 +4,7 @@ import collections
 import contextlib
 import functools
 import inspect
+import logging
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
@@ -11,6 +12,7 @@ import torch
 from torch import distributed
 
 from chainps import _native
+from chainps._arguments import convert_float
 from chainps._interrupts import collect_receipts, get_interrupted_step
 from chainps.client import Client
 from chainps.errors import (
@@ -19,7 +21,7 @@ from chainps.errors import (
     PushTimeoutError,
     UnsupportedOperationError,
 )
-from chainps.table import Ids, Table
+from chainps.table import Ids, ScaledRate, Table
 from chainps.torch.dense_layers.parameter import DenseParameter
 from chainps.torch.gradients.gradient import GradientRows
 from chainps.torch.jobs.gradients import check_gradient
@@ -33,6 +35,8 @@ from chainps.torch.state_dicts.optimizer_layout import match_table_names, record
 from chainps.torch.state_dicts.optimizer_state import load_optimizer_states, save_optimizer_state
 from chainps.torch.tensors.device import copy_updates_to_host
 
+_logger = logging.getLogger("chainps")
+
 # Options of torch.optim that a push cannot carry. Other keys of a group, such as "name", are the program's own.
 _UNSUPPORTED_OPTIONS = frozenset(
     ["weight_decay", "momentum", "dampening", "nesterov", "maximize", "betas", "eps", "amsgrad", "alpha", "centered"]
@@ -45,7 +49,8 @@ class Optimizer(torch.optim.Optimizer):
     Args:
         params: A module, parameters or parameter groups. Local parameters are ignored.
         lr: The learning rate of groups that set none. By default, each table's own: tables with different rates then
-            form different groups.
+            form different groups. A rate that `alter_table` sets replaces the one with which a group was created, and
+            a scheduler then scales that.
         options: Those of `torch.optim`, such as `weight_decay`. They must be zero, because a push cannot carry them.
     """
 
@@ -56,6 +61,7 @@ class Optimizer(torch.optim.Optimizer):
         if unknown_keys := options.keys() - _UNSUPPORTED_OPTIONS:
             raise ArgumentTypeError(f"Optimizer got the unexpected keyword arguments {sorted(unknown_keys)}")
         _check_options(options)
+        self._base_rates: dict[str, float] = {}  # By table name: the rate with which its group was created.
         super().__init__(params.parameters() if isinstance(params, torch.nn.Module) else params, {"lr": lr})
         if not self.param_groups:
             raise InvalidArgumentError("params contains no parameter of a chainps.torch module")
@@ -69,7 +75,17 @@ class Optimizer(torch.optim.Optimizer):
             parameter = entry[1] if isinstance(entry, tuple) else entry  # named_parameters() yields pairs.
             if isinstance(parameter, ServerParameter):
                 parameter.has_optimizer = True
-                entries_by_lr[parameter.table.lr if lr is None else lr].append(entry)
+                table, rate = parameter.table, parameter.table._declared_lr if lr is None else lr
+                entries_by_lr[rate].append(entry)
+                self._base_rates[table.name] = convert_float("lr", rate)
+                if lr is not None and table.lr not in (table._declared_lr, lr):
+                    _logger.warning(
+                        "table %r has been altered to lr=%s, which replaces the optimizer's lr=%s unless the module's "
+                        "optimizer argument has that rate too",
+                        table.name,
+                        table.lr,
+                        lr,
+                    )
         for group_lr, group_entries in entries_by_lr.items():
             _check_options(param_group)
             super().add_param_group(param_group | {"params": group_entries, "lr": group_lr})
@@ -161,7 +177,7 @@ class Optimizer(torch.optim.Optimizer):
                 if not (rows.is_averaged and parameter.is_written_by_other_rank()):
                     ids, values = parameter.prepare_push(rows)
                     updates[parameter.table] = (ids, values if rows.rank_count == 1 else values / rows.rank_count)
-                    learning_rates[parameter.table] = group["lr"]
+                    learning_rates[parameter.table] = self._scale_rate(parameter.table, group["lr"])
         _check_distinct_tables(parameters)
         self.client._optimizer_step_count += 1
         receipts: list[_native.PushReceipt] = []
@@ -196,6 +212,15 @@ class Optimizer(torch.optim.Optimizer):
             if is_pushed and receipts:
                 receipts[-1].mark_interrupted()
             raise
+
+    def _scale_rate(self, table: Table, lr: Any) -> float:
+        rate = ScaledRate(convert_float("lr", lr))
+        # A schedule that starts from 0 has no base of its own.
+        base_rate = self._base_rates.get(table.name) or table._declared_lr
+        if base_rate == 0:
+            return float(rate)
+        rate.declared_rate, rate.factor = table._declared_lr, rate / base_rate
+        return rate
 
     def zero_grad(self, set_to_none: bool = True) -> None:
         super().zero_grad(set_to_none)

@@ -61,6 +61,7 @@ class TableSettings:
             spec.row_policy = convert_row_policy(self.row_policy)
         # This compares the definitions, and completes a creation that was interrupted.
         table = Table(self.client, self.client._native.create_table(spec, None))
-        # The rate belongs to the groups of the program's Optimizer, which a job restores, so alter_table() leaves it.
-        table.lr = shorten_float(spec.optimizer.learning_rate)
+        # It must be the same at each restart, because a job restores the rates that a scheduler has derived from it.
+        lr = table._native.get_first_learning_rate() if self.optimizer is None else spec.optimizer.learning_rate
+        table._declared_lr = shorten_float(lr)
         return table, False
