@@ -120,11 +120,13 @@ int64_t get_unix_time_ms() {
   return std::chrono::duration_cast<std::chrono::milliseconds>(time).count();
 }
 
+bool is_job_queue(std::string_view name) { return name.starts_with("chainps.job/"); }
+
 std::vector<TableId> select_queue_tables(const std::vector<TableRecord>& tables) {
   std::vector<TableId> ids;
   for (const TableRecord& leases : tables) {
     const std::string_view name = leases.spec.name;
-    if (!name.starts_with(kQueuePrefix) || name.substr(kQueuePrefix.size()).starts_with("chainps.job/")) continue;
+    if (!name.starts_with(kQueuePrefix) || is_job_queue(name.substr(kQueuePrefix.size()))) continue;
     const std::string prefix = get_part_prefix(leases.id);
     for (const TableRecord& table : tables) {
       if (table.id == leases.id || table.spec.name.starts_with(prefix)) ids.push_back(table.id);
@@ -162,7 +164,6 @@ void QueueWrite::finish_shard(const ShardRecord& shard, ShardOutcome outcome) {
   delete_row(tables_.leases, shard.index);
   delete_row(tables_.positions, shard.index);
   std::vector<uint64_t> text_ids;
-  append_text_ids(get_name_id(shard.index), get_name_size(shard), text_ids);
   append_text_ids(get_error_id(shard.index), shard.position.error_size > 0 ? kMaxShardErrorBytes : 0, text_ids);
   for (const uint64_t id : text_ids) delete_row(tables_.texts, id);
 
@@ -308,6 +309,31 @@ std::vector<ShardProgress> QueueStore::describe_shards(const std::vector<ShardRe
                       shard.lease.holder, shard.position.failure_count, texts.take_text(get_error_size(shard))});
   }
   return result;
+}
+
+// A finished shard has no lease with the size of its name, but a name has no null byte, and absent rows read as zeros.
+std::vector<std::string> QueueStore::read_names(const std::vector<uint64_t>& indexes) const {
+  std::vector<std::string> names(indexes.size());
+  for (size_t size = 0; size < kMaxShardNameBytes; size += sizeof(TextChunk)) {
+    std::vector<uint64_t> ids;
+    for (size_t position = 0; position < names.size(); ++position) {
+      if (names[position].size() == size) ids.push_back(get_name_id(indexes[position]) + size / sizeof(TextChunk));
+    }
+    if (ids.empty()) break;
+    RecordRead texts(tables_.texts, std::move(ids));
+    client_.pull({texts.make_pull()});
+    for (std::string& name : names) {
+      if (name.size() != size) continue;
+      const std::string chunk = texts.take_text(sizeof(TextChunk));
+      name += chunk.substr(0, chunk.find('\0'));
+    }
+  }
+  // A worker of 0.4.0 may have deleted a name between two of those reads.
+  const std::vector<std::optional<uint64_t>> stored_indexes = find_indexes(names);
+  for (size_t position = 0; position < names.size(); ++position) {
+    if (stored_indexes[position] != indexes[position]) names[position].clear();
+  }
+  return names;
 }
 
 std::vector<std::optional<uint64_t>> QueueStore::find_indexes(std::span<const std::string> names) const {

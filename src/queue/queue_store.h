@@ -18,7 +18,9 @@ inline constexpr uint64_t kShardsPerOutcomeRow = 256;
 
 int64_t get_unix_time_ms();
 
-/// Returns the tables of the queues that users have created. A job's own queue is part of the job's state.
+/// A job's own queue is part of the job's state.
+bool is_job_queue(std::string_view name);
+/// Returns the tables of the queues that users have created.
 std::vector<TableId> select_queue_tables(const std::vector<TableRecord>& tables);
 
 struct QueueTables {
@@ -62,7 +64,7 @@ class QueueWrite {
   }
   void add_shard(uint64_t index, std::string_view name, const Lease& lease);
   void assign_error(uint64_t index, std::string_view error);
-  /// Adds `outcome`, so it must be applied only once, and deletes all else but the shard's NameEntry.
+  /// Adds `outcome`, so it must be applied only once, and deletes all else but the shard's name and NameEntry.
   void finish_shard(const ShardRecord& shard, ShardOutcome outcome);
 
   /// The result refers to this object.
@@ -106,8 +108,10 @@ class QueueStore {
   [[nodiscard]] std::vector<ShardRecord> read_shards(const std::vector<uint64_t>& indexes) const;
   /// Also reads the name, if `name` is not null and has the size of that.
   ShardRecord read_shard(uint64_t index, std::string* name = nullptr, Timeout timeout = {}) const;
-  /// Adds the name and last error of each shard. Those of a shard that has finished meanwhile are zeros.
+  /// Adds the name and last error of each shard. If it has finished meanwhile, they may be zeros.
   [[nodiscard]] std::vector<ShardProgress> describe_shards(const std::vector<ShardRecord>& shards) const;
+  /// Also of finished shards. A name that is not stored is empty.
+  [[nodiscard]] std::vector<std::string> read_names(const std::vector<uint64_t>& indexes) const;
   /// Returns the index of each name, or nullopt if it was never added.
   [[nodiscard]] std::vector<std::optional<uint64_t>> find_indexes(std::span<const std::string> names) const;
   /// Returns kShardsPerOutcomeRow outcomes for each of `row_ids`.

@@ -14,7 +14,8 @@
 //
 //   leases     A Lease for each unfinished shard, and for the catalog. The Settings.
 //   positions  A Position for each unfinished shard that was begun, and for the catalog. The Extent and two Hints.
-//   texts      The name and last error of each unfinished shard.
+//   texts      The name of each shard, and the last error of each unfinished one. Release 0.4.0 deleted the name
+//              of a finished shard.
 //   names      A NameEntry for each shard, by the hash of its name.
 //   outcomes   Two bits for each shard.
 //

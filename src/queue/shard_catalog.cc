@@ -55,6 +55,7 @@ class CatalogLock {
   }
 
   [[nodiscard]] bool is_held() const { return lease_ && !lease_->has_ended(); }
+  [[nodiscard]] const Extent& get_extent() const { return extent_; }
   [[nodiscard]] bool is_sealed() const { return extent_.is_sealed != 0; }
 
   /// Returns the number of shards that were written.
@@ -143,6 +144,13 @@ void seal_catalog(const std::shared_ptr<QueueStore>& store) {
     CatalogLock lock(store, header.catalog);
     if (lock.is_held()) lock.seal();
     if (lock.publish_extent()) return;
+  }
+}
+
+Extent lock_catalog_briefly(const std::shared_ptr<QueueStore>& store) {
+  while (true) {
+    const CatalogLock lock(store, await_unlocked_catalog(store).catalog);
+    if (lock.is_held()) return lock.get_extent();
   }
 }
 

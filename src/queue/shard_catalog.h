@@ -15,6 +15,8 @@ namespace chainps {
 uint64_t add_catalog_shards(const std::shared_ptr<QueueStore>& store, const std::vector<std::string>& names,
                             bool is_endless);
 void seal_catalog(const std::shared_ptr<QueueStore>& store);
+/// Returns the Extent, which nobody can change until the lease that this call takes has expired.
+Extent lock_catalog_briefly(const std::shared_ptr<QueueStore>& store);
 /// Publishes the shards of an adder whose lease in `header` has expired.
 void repair_catalog(const std::shared_ptr<QueueStore>& store, const QueueHeader& header);
 /// Returns the indexes of published shards. Throws kNotFound for a name that was never added.
