@@ -70,7 +70,8 @@ class ShardLease {
   /// Returns false if the lease has ended. That of an endless shard ends after `lease_timeout` if another shard waits.
   bool begin_batch(uint64_t batch_index);
   /// Like Client::push(), and stores the shard's position in the same push. Skips those that an earlier holder has
-  /// applied, so a batch must make the same pushes in the same order each time. After an error, retry or release().
+  /// applied, so a batch must make the same pushes in the same order each time. After a refusal, retry or release().
+  /// After a timeout, wait for the future or retry with the step.
   void push(std::vector<TablePush> pushes, const PushOptions& options = {});
   /// Declares that all batches are trained. Returns false if the lease had ended.
   bool complete();
@@ -92,7 +93,8 @@ class ShardLease {
   std::unique_ptr<HeldLease> lease_;
   std::string name_;
   uint64_t batch_index_;
-  uint64_t push_count_ = 0;  // Of the current batch.
+  uint64_t push_count_ = 0;      // Of the current batch.
+  uint64_t timed_out_step_ = 0;  // Of the batch's latest push, if that has timed out. `push_count_` omits it.
   std::chrono::steady_clock::time_point rotation_time_;
 };
 

@@ -27,18 +27,17 @@ def collect_receipts(receipts: list[_native.PushReceipt]) -> Iterator[None]:
         _receipts.reset(token)
 
 
-def run_push(call: Callable[[_native.PushReceipt], Result]) -> Result:
-    """Runs a native push, which stores its future in the receipt.
+def run_push(receipt: _native.PushReceipt, call: Callable[[], Result]) -> Result:
+    """Runs a native push, which stores its future in `receipt`.
 
     Python may raise a signal's exception after the native call has ended, in place of its result. The caller then does
     not know the outcome, so the client must refuse a retry without a step. Return the result without calling anything
     else, since Python checks for signals at each call.
     """
-    receipt = _native.PushReceipt()
     if (receipts := _receipts.get()) is not None:
         receipts.append(receipt)
     try:
-        return call(receipt)
+        return call()
     except Error:
         raise
     except BaseException as error:

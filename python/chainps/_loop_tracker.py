@@ -28,6 +28,14 @@ def track_calling_loop() -> Callable[[], bool] | None:
     return functools.partial(_is_frame_at_offsets, threading.get_ident(), id(frame), frame.f_code, offsets)
 
 
+def is_called_by_for_statement() -> bool:
+    """Call it in `__iter__`. Returns whether a `for` statement outside a generator takes the iterator."""
+    frame = sys._getframe(1).f_back
+    if frame is None or frame.f_code.co_flags & (inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR):
+        return False
+    return dis.opname[frame.f_code.co_code[frame.f_lasti]] == "GET_ITER"
+
+
 @functools.lru_cache(maxsize=64)
 def _find_loop_offsets(code: CodeType, offset: int) -> frozenset[int]:
     """Returns the bytecode offsets of the loop whose header is at `offset`, if there is one that could train."""

@@ -19,9 +19,10 @@ STEPS_PER_BATCH = 1_000_000 * STEPS_PER_PUSH
 
 class _SentPush(NamedTuple):
     job_step: int
-    table_ids: set[int]
-    step: int | None  # The caller's argument.
-    previous_last_step: int  # The client's, before the push.
+    table_ids: set[int]  # Of the parts that were sent.
+    applied_table_ids: set[int]  # Of the parts that were removed.
+    progress_part: "_native.Push"
+    receipt: _native.PushReceipt  # Has the step that the client has given to the push, once it is submitted.
 
 
 class AppliedOffsets(NamedTuple):
@@ -46,50 +47,55 @@ class ProgressRecorder:
         self.load_job_step = 0  # Of the last load. It is stored with the job step.
         self._client = client
         self._make_assignment = make_assignment
-        self._acknowledged_job_step: int | None = None
-        self._unacknowledged_push: _SentPush | None = None
+        self._last_push: _SentPush | None = None
+        self._acknowledged_push: _SentPush | None = None  # The last one before `_last_push`.
 
-    def find_retried_job_step(self, step: int | None) -> int | None:
-        """Returns the job step of the push that a push with `step` retries, if there is one."""
-        sent = self._get_unacknowledged_push()
+    def find_repeated_push(self, step: int | None) -> _SentPush | None:
+        """Returns the push that has really been submitted with `step`, unless it has failed and so freed the step."""
         if step is None:
             return None
-        if step == self._client.get_last_step():
-            return self._acknowledged_job_step
-        return sent.job_step if sent is not None and sent.step in (None, step) else None
+        for sent in (self._last_push, self._acknowledged_push):
+            # In this order, an acknowledgement between the two tests changes nothing.
+            if sent and sent.receipt.get_step() == step and (sent.receipt.is_pending() or self._is_acknowledged(sent)):
+                return sent
+        return None
 
     def is_last_step(self, step: int | None) -> bool:
         return bool(step) and step == self._client.get_last_step()
 
     def await_last_push(self, timeout: float | None) -> _SentPush | None:
         """Returns the last push if it has failed. Raises its error if the caller has not received that."""
-        if self._get_unacknowledged_push() is not None:
-            self._client.flush(convert_timeout(timeout))
-        return self._get_unacknowledged_push()
+        if (sent := self._last_push) is None or self._is_acknowledged(sent):
+            return None
+        self._client.flush(convert_timeout(timeout))
+        return None if self._is_acknowledged(sent) else sent
 
-    def add_assignment(self, pushes: list["_native.Push"], job_step: int, step: int | None) -> None:
-        if step != (last_step := self._client.get_last_step()):
-            self._unacknowledged_push = _SentPush(job_step, _list_table_ids(pushes), step, last_step)
-        pushes.append(self._make_assignment(job_step, self.load_job_step))
+    def record_push(
+        self, job_step: int, table_ids: set[int], applied_table_ids: set[int], receipt: _native.PushReceipt
+    ) -> "_native.Push":
+        """Returns the part that stores `job_step`."""
+        if self._last_push is not None and self._is_acknowledged(self._last_push):
+            self._acknowledged_push = self._last_push
+        progress_part = self._make_assignment(job_step, self.load_job_step)
+        self._last_push = _SentPush(job_step, table_ids, applied_table_ids, progress_part, receipt)
+        return progress_part
 
     def send_without_step(self, send: Callable[[], None]) -> None:
         """Sends the last admitted push, whose outcome `last_step` will not show.
 
         Only a refusal frees its job step for a retry. After a timeout or an interrupt it may still be applied.
         """
-        sent, self._unacknowledged_push = self._unacknowledged_push, None
+        sent, self._last_push = self._last_push, None
         try:
             send()
         except Error as error:
             if not isinstance(error, TimeoutError):
-                self._unacknowledged_push = sent
+                self._last_push = sent
             raise
 
-    def _get_unacknowledged_push(self) -> _SentPush | None:
-        sent = self._unacknowledged_push
-        if sent is not None and self._client.get_last_step() > sent.previous_last_step:
-            self._acknowledged_job_step, self._unacknowledged_push = sent.job_step, None
-        return self._unacknowledged_push
+    def _is_acknowledged(self, sent: _SentPush) -> bool:
+        step = sent.receipt.get_step()
+        return step is not None and step <= self._client.get_last_step()
 
 
 @dataclasses.dataclass
@@ -117,7 +123,7 @@ class PushWindow:
         return self.applied_offsets.default
 
     def is_next_push_skipped(self) -> bool:
-        return self._get_next_push_offset() <= self.applied_offset
+        return _get_next_offset(self.offset, is_write=False) <= self.applied_offset
 
     def is_next_write_skipped(self, table_name: str) -> bool:
         return self.offset < self.applied_offsets.get_offset(table_name)
@@ -126,43 +132,55 @@ class PushWindow:
         """Takes the job steps of writes that rank 0 sends for all ranks. Returns whether that rank skips the first."""
         is_skipped = self.offset < self.first_rank_offsets.get_offset(table_name)
         for _ in range(write_count):
-            self._advance_offset(is_write=True)
+            self._previous_offset, self.offset = self.offset, _get_next_offset(self.offset, is_write=True)
         return is_skipped
 
     def mark_next_write_as_load(self) -> None:
         self.recorder.load_job_step = self.base_step + self.offset + 1
 
-    def admit_push(self, pushes: list["_native.Push"], step: int | None, timeout: float | None, is_write: bool) -> bool:
-        """Returns whether to send `pushes`, after it has removed their applied parts and added their job step."""
+    def admit_push(
+        self,
+        pushes: list["_native.Push"],
+        step: int | None,
+        timeout: float | None,
+        is_write: bool,
+        receipt: _native.PushReceipt,
+    ) -> bool:
+        """Returns whether to send `pushes`, after it has removed their applied parts and added their job step.
+
+        Invariant: a part is removed only if an earlier process has applied it. A repeat of a step is sent as its
+        original was, so the client alone decides, by comparing the data, whether it is the same push.
+        """
         self.check_push(table_ids := _list_table_ids(pushes))
         self._is_new_push = False
-        job_step = self.recorder.find_retried_job_step(step)
+        if (original := self.recorder.find_repeated_push(step)) is not None:
+            pushes[:] = [push for push in pushes if push[0].get_id() not in original.applied_table_ids]
+            pushes.append(original.progress_part)
+            return True
         is_finite = all(np.isfinite(decode_values(push[2])).all() for push in pushes)
-        if not is_finite and (is_write or job_step is not None):
+        if not is_finite and is_write:
             return True  # The client refuses it, and it would shift no later push.
-        if job_step is None:
-            failed_push = self.recorder.await_last_push(timeout)
-            is_replacement = self._invalid_offset == self.offset and self._table_ids == table_ids
-            # A retry keeps its job step, because a restarted process may need no retry.
-            if is_replacement or (failed_push is not None and self._is_retry(failed_push, pushes)):
-                self.offset = self._previous_offset
-            self._advance_offset(is_write)
-            self._is_new_push, self._table_ids, self._invalid_offset = True, table_ids, None
-            if not is_finite:
-                self.mark_invalid_push()
-                return True  # The client refuses it, also in a repeated batch.
-            if self.offset <= self.applied_offset and not self._select_unapplied_parts(pushes):
-                return False
+        failed_push = self.recorder.await_last_push(timeout)
+        is_replacement = self._invalid_offset == self.offset and self._table_ids == table_ids
+        # A retry keeps its job step, because a restarted process may need no retry.
+        is_retry = is_replacement or (failed_push is not None and self._is_retry(failed_push, pushes))
+        previous_offset = self._previous_offset if is_retry else self.offset
+        offset = _get_next_offset(previous_offset, is_write)
+        parts = self._select_unapplied_parts(pushes, offset)
+        is_applied = offset <= self.applied_offset and not parts
+        if is_finite and not is_applied:
             if self.recorder.is_last_step(step):  # The client would take the push for a retry, and apply nothing.
-                self.release_refused_push()
                 raise ConflictError(
                     f"step must exceed last_step for a push that job {self.job_name!r} has not applied, got {step}; "
                     "omit step inside a job"
                 )
-            job_step = self.base_step + self.offset
-        pushes[:] = self._select_unapplied_parts(pushes)
-        self.recorder.add_assignment(pushes, job_step, step)
-        return True
+            sent_ids = _list_table_ids(parts)
+            job_step = self.base_step + offset
+            pushes[:] = [*parts, self.recorder.record_push(job_step, sent_ids, table_ids - sent_ids, receipt)]
+        # The offset advances last, and without a call, so an interrupted push is either recorded or has no offset.
+        self._previous_offset, self.offset, self._is_new_push = previous_offset, offset, True
+        self._table_ids, self._invalid_offset = table_ids, None if is_finite else offset
+        return not is_finite or not is_applied  # The client refuses NaN, also in a repeated batch.
 
     def mark_invalid_push(self) -> None:
         """Lets a replacement with the same tables take the job step of the last push, whose values were refused.
@@ -177,26 +195,24 @@ class PushWindow:
         if self._is_new_push:
             self.offset = self._previous_offset
 
-    def _get_next_push_offset(self) -> int:
-        return (self.offset // STEPS_PER_PUSH + 1) * STEPS_PER_PUSH
-
-    def _advance_offset(self, is_write: bool) -> None:
-        offset = self.offset + 1 if is_write else self._get_next_push_offset()
-        if offset >= STEPS_PER_BATCH or (is_write and offset % STEPS_PER_PUSH == 0):
-            raise ResourceExhaustedError(
-                f"one batch of a job may make at most {STEPS_PER_BATCH // STEPS_PER_PUSH - 1} pushes, and "
-                f"{STEPS_PER_PUSH - 1} writes to parameters after each"
-            )
-        self._previous_offset, self.offset = self.offset, offset
-
     def _is_retry(self, failed_push: _SentPush, pushes: list["_native.Push"]) -> bool:
-        has_equal_tables = failed_push.table_ids == _list_table_ids(self._select_unapplied_parts(pushes))
+        has_equal_tables = failed_push.table_ids == _list_table_ids(self._select_unapplied_parts(pushes, self.offset))
         return has_equal_tables and failed_push.job_step == self.base_step + self.offset
 
-    def _select_unapplied_parts(self, pushes: list["_native.Push"]) -> list["_native.Push"]:
+    def _select_unapplied_parts(self, pushes: list["_native.Push"], offset: int) -> list["_native.Push"]:
         if not (offsets := self.applied_offsets).by_table:
-            return pushes if self.offset > offsets.default else []
-        return [push for push in pushes if self.offset > offsets.get_offset(push[0].get_spec().name)]
+            return pushes if offset > offsets.default else []
+        return [push for push in pushes if offset > offsets.get_offset(push[0].get_spec().name)]
+
+
+def _get_next_offset(offset: int, is_write: bool) -> int:
+    offset = offset + 1 if is_write else (offset // STEPS_PER_PUSH + 1) * STEPS_PER_PUSH
+    if offset >= STEPS_PER_BATCH or (is_write and offset % STEPS_PER_PUSH == 0):
+        raise ResourceExhaustedError(
+            f"one batch of a job may make at most {STEPS_PER_BATCH // STEPS_PER_PUSH - 1} pushes, and "
+            f"{STEPS_PER_PUSH - 1} writes to parameters after each"
+        )
+    return offset
 
 
 def _list_table_ids(pushes: list["_native.Push"]) -> set[int]:

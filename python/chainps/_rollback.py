@@ -1,11 +1,12 @@
 """Continues a client in the cluster that a rollback or restore has put in the place of its own."""
 
+import contextlib
 import os
 from collections.abc import Callable, Sequence
-from typing import TYPE_CHECKING, Any, cast
+from typing import TYPE_CHECKING, Any, NamedTuple, cast
 
 from chainps import _native
-from chainps._arguments import convert_timeout
+from chainps._arguments import Value, convert_timeout
 from chainps.errors import NotFoundError, RolledBackError, TimeoutError, WrongClusterError
 
 if TYPE_CHECKING:
@@ -23,18 +24,43 @@ def get_session(client: "Client") -> _native.Client:
     return native.session if isinstance(native, _FollowingSession) else client._native
 
 
+class Successor(NamedTuple):
+    """All that a client needs from the restored cluster."""
+
+    old_session: _native.Client
+    session: _native.Client
+    tables: dict[int, _native.Table]  # By id.
+    queues: dict[int, _native.ShardQueue]  # By id.
+
+
 def accept_rollback(client: "Client") -> None:
-    old_session = get_session(client)
-    try:
-        old_session.list_tables(convert_timeout(None))
-        return
-    except RolledBackError:
-        pass
+    """Invariant: an interrupted call leaves the client unchanged, or with a `_successor` that the next call adopts."""
+    while True:
+        if client._successor is not None:
+            _adopt_successor(client, client._successor)
+        with contextlib.suppress(RolledBackError):
+            get_session(client).list_tables(convert_timeout(None))
+            return
+        with contextlib.suppress(RolledBackError):  # Another rollback may follow at any time.
+            client._successor = _open_successor(client)
+
+
+def _open_successor(client: "Client") -> Successor:
     session, replaced_cluster_ids = _open_successor_session(client)
     if any(table._native.get_cluster_id() not in replaced_cluster_ids for table in list(client._tables)):
         session.close(None)
         raise WrongClusterError("the cluster was replaced by an unrelated one, and not rolled back; connect again")
     tables = {table.get_id(): table for table in session.list_tables(None)}
+    queues = []
+    for name in {queue.name for queue in list(client._queues)}:
+        with contextlib.suppress(NotFoundError):
+            queues.append(_native.ShardQueue.open(session, name))
+    return Successor(get_session(client), session, tables, {queue.get_id(): queue for queue in queues})
+
+
+def _adopt_successor(client: "Client", successor: Successor) -> None:
+    """Each step may be repeated. Tables and queues are matched by id, because a name may have been reused."""
+    old_session, session, tables, queues = successor
     native: object = client._native
     if isinstance(native, _FollowingSession):
         native.session, native.tables, native.follower.is_batch_void = session, tables, True
@@ -42,19 +68,32 @@ def accept_rollback(client: "Client") -> None:
         client._native = session
     # The handle of a table that the checkpoint lacks keeps the old cluster's id, so each use of it is refused.
     for table in list(client._tables):
-        successor = tables.get(table._native.get_id())
-        if successor is not None and successor.get_spec().name == table.name:
-            table._native = successor
+        restored_table = tables.get(table._native.get_id())
+        if restored_table is not None and restored_table.get_spec().name == table.name:
+            table._native = restored_table
         else:
             client._tables.discard(table)
     for queue in list(client._queues):
-        try:
-            queue._native = _native.ShardQueue.open(session, queue.name)
-        except NotFoundError:
+        if (restored_queue := queues.get(queue._native.get_id())) is not None:
+            queue._native = restored_queue
+        else:
             client._queues.discard(queue)
     client._follow_session(old_session, session)
+    client._successor = None
     for check_client in rollback_checks:
         check_client(client)
+
+
+def call_through_rollbacks(client: "Client", call: Callable[[], Value]) -> Value:
+    """In the loop of a queue's iterator, accepts a rollback and repeats `call`."""
+    while True:
+        try:
+            return call()
+        except RolledBackError:
+            native: object = client._native
+            if not isinstance(native, _FollowingSession) or not native.follower.is_active():
+                raise
+            native.follower.follow_rollback()
 
 
 def _open_successor_session(client: "Client") -> tuple[_native.Client, list[int]]:

@@ -35,13 +35,19 @@ class ShardCursor:
         self.recorder = ProgressRecorder(client, functools.partial(_make_position_part, lease))
         self._lease = lease
         self._error = ""
+        self._start_index = start_index
+        self._skips_pushes = False
+        self._prefetched_batches = collections.deque[Any]()  # Those that `read_batch` has not returned.
+        if prefetch is not None:
+            prefetch = functools.partial(_prefetch_batch, prefetch, self._prefetched_batches)
         self._batches = _read_batches(functools.partial(read_shard, self.name, start_index), prefetch)
 
     def read_batch(self) -> Any:
         """Returns None if there is no batch at present, or if this call closes the cursor."""
         if self.renew_lease():
             try:
-                return next(self._batches)
+                batch = next(self._batches)
+                return self.take_prefetched_batch() if batch is not None and self._prefetched_batches else batch
             except StopIteration:
                 self.is_exhausted = True
             except Exception as error:
@@ -51,6 +57,22 @@ class ShardCursor:
         self._batches.close()
         return None
 
+    def has_prefetched_batch(self) -> bool:
+        return bool(self._prefetched_batches)
+
+    def take_prefetched_batch(self) -> Any:
+        return self._prefetched_batches.popleft()
+
+    def skip_pushes(self, client: _native.Client) -> None:
+        """Call it once the lease has ended. All batches then count as applied."""
+        self._skips_pushes = True
+        self.recorder = ProgressRecorder(client, functools.partial(_make_position_part, self._lease))
+
+    def return_batches(self) -> None:
+        """Makes `release` store that no batch since the start of the lease is trained."""
+        self.batch_index = self._start_index
+        self.renew_lease()
+
     def renew_lease(self) -> bool:
         return self._lease.begin_batch(self.batch_index)
 
@@ -58,7 +80,8 @@ class ShardCursor:
         return self.batch_index * STEPS_PER_BATCH
 
     def get_applied_offsets(self) -> AppliedOffsets:
-        return AppliedOffsets(min(self._lease.get_applied_offset(self.batch_index), STEPS_PER_BATCH), {})
+        offset = STEPS_PER_BATCH if self._skips_pushes else self._lease.get_applied_offset(self.batch_index)
+        return AppliedOffsets(min(offset, STEPS_PER_BATCH), {})
 
     def complete(self) -> bool:
         """Returns whether the shard is now completed. It is not if the lease has ended."""
@@ -71,6 +94,11 @@ class ShardCursor:
 
 def _make_position_part(lease: _native.ShardLease, job_step: int, _load_job_step: int) -> "_native.Push":
     return lease.make_position_part(*divmod(job_step, STEPS_PER_BATCH))
+
+
+def _prefetch_batch(prefetch: Callable[[Any], object], batches: collections.deque[Any], batch: object) -> None:
+    prefetch(batch)
+    batches.append(batch)
 
 
 def _read_batches(

@@ -27,11 +27,20 @@ from chainps._arguments import (
 )
 from chainps._child_exit import register_child_exit_handler
 from chainps._command import run_command
+from chainps._exit_code import exit_failed_child, has_dropped_pushes
 from chainps._interrupts import run_push
 from chainps._push_window import PushWindow
-from chainps._rollback import accept_rollback, get_session
+from chainps._rollback import Successor, accept_rollback, get_session
 from chainps._shared_session import BorrowedSession, connect_anonymously, convert_ranks
-from chainps.errors import ArgumentTypeError, ClosedError, ConflictError, Error, InvalidArgumentError, NotFoundError
+from chainps.errors import (
+    ArgumentTypeError,
+    ClosedError,
+    ConflictError,
+    Error,
+    InvalidArgumentError,
+    NotFoundError,
+    UnsupportedOperationError,
+)
 from chainps.future import Future
 from chainps.initializers import Initializer, Zeros
 from chainps.optimizers import SGD, Optimizer, convert_optimizer
@@ -48,6 +57,7 @@ FIRST_AUXILIARY_STEP = 1 << 63
 
 _DEFAULT_TIMEOUT_S = 60.0
 _FINALIZER_TIMEOUT_S = 5.0
+_CLIENTS_ATTRIBUTE = "_chainps_client_ids"  # Of an exception: the clients for which it is no failure.
 
 _live_clients: "weakref.WeakSet[Client]" = weakref.WeakSet()
 # Its `get_client` refers to the client whose job has last repeated a batch in this thread.
@@ -164,7 +174,9 @@ class Client:
         self._tables = weakref.WeakSet[Table]()
         self._queues = weakref.WeakSet[Queue]()
         self._deferred_write_lock = threading.RLock()
-        self._finalizer = weakref.finalize(self, _close_abandoned_client, native)
+        self._finalizer = weakref.finalize(self, _finalize_client, native)
+        self._successor: Successor | None = None  # Set while accept_rollback() replaces the session.
+        self._ignore_handled_exception()
         _live_clients.add(self)
         register_child_exit_handler(_flush_clients_at_child_exit)
 
@@ -173,7 +185,7 @@ class Client:
 
     def __exit__(self, _: object, exception: BaseException | None, _traceback: object) -> None:
         if _is_success(exception):
-            self.close()
+            self._close(None, is_failure=False)
         else:
             self._end_deferred_writes()
             _close_abandoned_client(self._native)
@@ -304,18 +316,18 @@ class Client:
             PushTimeoutError: The push is still in flight. Until it is awaited or repeated, `step` is required.
         """
         pushes = _make_pushes(updates, "gradients", lr)
-        if self._admit_push(pushes, step, timeout):
+        if receipt := self._admit_push(pushes, step, timeout):
             self._run_push(
-                lambda receipt: self._native.push(pushes, convert_step(step), convert_timeout(timeout), receipt)
+                receipt, lambda: self._native.push(pushes, convert_step(step), convert_timeout(timeout), receipt)
             )
 
     def push_async(self, updates: Updates, step: int | None = None, *, lr: LearningRates = None) -> Future[None]:
         """Like `push`. The arrays may be modified as soon as it returns. Pushes are applied in step order."""
         pushes = _make_pushes(updates, "gradients", lr)
-        if not self._admit_push(pushes, step, None):
+        if not (receipt := self._admit_push(pushes, step, None)):
             return Future(self._native.pull_async([]), None, self)  # Completes at once.
         return self._run_push(
-            lambda receipt: Future(self._native.push_async(pushes, convert_step(step), receipt), None, self)
+            receipt, lambda: Future(self._native.push_async(pushes, convert_step(step), receipt), None, self)
         )
 
     def push_pull(
@@ -335,10 +347,11 @@ class Client:
         """
         pushes = _make_pushes(updates, "gradients", lr)
         pulls, rows = _make_pulls(ids, out)  # A deferred write that this publishes precedes the push.
-        if not self._admit_push(pushes, step, timeout):
+        if not (receipt := self._admit_push(pushes, step, timeout)):
             return self.pull(ids, out=out, timeout=timeout)
         self._run_push(
-            lambda receipt: self._native.push_pull(pushes, pulls, convert_step(step), convert_timeout(timeout), receipt)
+            receipt,
+            lambda: self._native.push_pull(pushes, pulls, convert_step(step), convert_timeout(timeout), receipt),
         )
         return rows
 
@@ -354,9 +367,9 @@ class Client:
         self._assign([table._make_deletion(table_ids) for table, table_ids in ids.items()], step, timeout)
 
     def _assign(self, pushes: list["_native.Push"], step: int | None, timeout: float | None) -> None:
-        if self._admit_push(pushes, step, timeout, is_assignment=True):
+        if receipt := self._admit_push(pushes, step, timeout, is_assignment=True):
             self._run_push(
-                lambda receipt: self._native.assign(pushes, convert_step(step), convert_timeout(timeout), receipt)
+                receipt, lambda: self._native.assign(pushes, convert_step(step), convert_timeout(timeout), receipt)
             )
 
     def flush(self, timeout: float | None = None) -> None:
@@ -415,12 +428,19 @@ class Client:
         if parent is not None:
             parent = os.fsdecode(check_type("parent", parent, str | os.PathLike, "a path"))
         self.flush()
+        # The command saves whichever model the cluster has. These calls raise if a rollback has replaced this client's.
+        self._native.list_tables(convert_timeout(None))
         run_command("checkpoint", cluster=self.cluster_file, output=os.fsdecode(directory), parent=parent)
+        get_session(self).list_tables(convert_timeout(None))
 
     def close(self, timeout: float | None = None) -> None:
         """Flushes and ends the session. Even if it raises, the client is closed and no acknowledged push is lost."""
+        exception = sys.exception()  # A `finally` clause may call close().
+        self._close(timeout, not _is_success(exception) and id(self) not in vars(exception).get(_CLIENTS_ATTRIBUTE, ()))
+
+    def _close(self, timeout: float | None, is_failure: bool) -> None:
         try:
-            if is_failure := not _is_success(sys.exc_info()[1]):  # A `finally` clause may call close().
+            if is_failure:
                 for setup in list(self._setups):  # The exception may have interrupted an initialization.
                     self._remove_deferred_write(setup)
                 self._setups.clear()
@@ -447,7 +467,7 @@ class Client:
     def _follow_session(self, old_session: _native.Client, session: _native.Client) -> None:
         """Call it once `session` has replaced that of the cluster before a rollback."""
         self._finalizer.detach()
-        self._finalizer = weakref.finalize(self, _close_abandoned_client, session)
+        self._finalizer = weakref.finalize(self, _finalize_client, session)
         for native in [old_session, *(client._native for client in self._job_sessions.values())]:
             with contextlib.suppress(Error):
                 native.close(_FINALIZER_TIMEOUT_S)
@@ -492,7 +512,13 @@ class Client:
         for check_state in list(self._state_checks.values()):
             check_state()
 
+    def _ignore_handled_exception(self) -> None:
+        """An exception that is already being handled cannot interrupt the work that begins now."""
+        if (exception := sys.exception()) is not None:
+            vars(exception).setdefault(_CLIENTS_ATTRIBUTE, set()).add(id(self))
+
     def _defer_write(self, owner: object, write: Callable[[], None]) -> None:
+        self._ignore_handled_exception()
         if not self._deferred_writes:
             atexit.register(self._run_deferred_writes_at_exit)  # This also keeps the client from garbage collection.
         self._deferred_writes[owner] = write
@@ -571,30 +597,32 @@ class Client:
         *,
         is_write: bool = False,
         is_assignment: bool = False,
-    ) -> bool:
-        """Returns False for a push that a `chainps.torch.Job` has applied already. A job adds its progress."""
+    ) -> _native.PushReceipt | None:
+        """Returns None for a push that a `chainps.torch.Job` has applied already. A job adds its progress."""
         self._last_step_error = None
         self._update_count += 1
-        window = self._get_push_window()
+        window, receipt = self._get_push_window(), _native.PushReceipt()
+        if window is not self._push_window and not is_write and not is_assignment:
+            _refuse_push_beside_open_batch(self._push_window)
         if window is None and step is None and not is_assignment and not self._is_auxiliary:
             _refuse_push_in_repeated_batch()
-        if window is not None and not window.admit_push(pushes, convert_step(step), timeout, is_write):
+        if window is not None and not window.admit_push(pushes, convert_step(step), timeout, is_write, receipt):
             if self.ranks_per_session > 1 and not is_write:  # The other ranks may have parts that are not applied.
                 self._run_push(
-                    lambda receipt: self._native.push([], convert_step(step), convert_timeout(timeout), receipt)
+                    receipt, lambda: self._native.push([], convert_step(step), convert_timeout(timeout), receipt)
                 )
-            return False
+            return None
         if not is_write:
             self._interrupted_edits.clear()
-        return True
+        return receipt
 
     def _mark_repeating_thread(self) -> None:
         _repeating_thread.get_client, _repeating_thread.pid = weakref.ref(self), os.getpid()
 
-    def _run_push(self, send: Callable[[_native.PushReceipt], Value]) -> Value:
+    def _run_push(self, receipt: _native.PushReceipt, send: Callable[[], Value]) -> Value:
         """Sends a push that `_admit_push` has admitted."""
         try:
-            return run_push(send)
+            return run_push(receipt, send)
         except (ConflictError, InvalidArgumentError) as error:
             if (window := self._get_push_window()) and isinstance(error, ConflictError):
                 window.release_refused_push()
@@ -606,18 +634,27 @@ class Client:
         """Sends one atomic write to tensors of chainps.torch. Returns when all workers see it."""
         if not has_job_step:
             self._assign_without_step(list(parts))
-        elif self._admit_push(pushes := list(parts), None, None, is_write=True):
+        elif receipt := self._admit_push(pushes := list(parts), None, None, is_write=True):
             if self.ranks_per_session > 1 and (window := self._get_push_window()) is not None:
                 # A step would wait for the other ranks, but rank 0 may write for all of them.
                 window.recorder.send_without_step(lambda: self._assign_without_step(pushes))
             else:
-                self._run_push(lambda receipt: self._native.assign(pushes, None, convert_timeout(None), receipt))
+                self._run_push(receipt, lambda: self._native.assign(pushes, None, convert_timeout(None), receipt))
         self._native.flush(convert_timeout(None))
 
     def _assign_without_step(self, pushes: list["_native.Push"]) -> None:
         """Uses this session, because the successor of a worker fences no other."""
         self._update_count += 1
         self._native.assign_without_step(pushes, convert_timeout(None))
+
+
+def _refuse_push_beside_open_batch(window: PushWindow | None) -> None:
+    """The `for` loop that took the batch of `window` has ended, but its iterator is open. It may have returned it."""
+    if window is not None and window.offset == 0:
+        raise UnsupportedOperationError(
+            f"a for loop has ended with a batch of {window.job_name!r} that has no push yet, so this push may belong "
+            "to it; take such batches with next(), or call close() on the iterator after the loop"
+        )
 
 
 def _refuse_push_in_repeated_batch() -> None:
@@ -641,12 +678,19 @@ def _is_success(exception: BaseException | None) -> bool:
     return exception is None or (isinstance(exception, SystemExit) and exception.code in (None, 0))
 
 
-def _close_abandoned_client(native: _native.Client) -> None:
+def _finalize_client(native: _native.Client) -> None:
+    if (error := _close_abandoned_client(native)) and has_dropped_pushes(native, error):
+        _native.replace_zero_exit_code()
+
+
+def _close_abandoned_client(native: _native.Client) -> Error | None:
     """Closes a client without delaying exit for long or masking another exception."""
     try:
         native.close(_FINALIZER_TIMEOUT_S)
     except Error as error:
         logging.getLogger("chainps").warning("closing a chainps client failed: %s", error)
+        return error
+    return None
 
 
 def _flush_clients_at_child_exit(has_failed: bool) -> None:
@@ -656,6 +700,7 @@ def _flush_clients_at_child_exit(has_failed: bool) -> None:
             client._end_deferred_writes()
         elif client._deferred_writes:
             client._run_deferred_writes_at_exit()
+    is_incomplete = False
     for client in list(_live_clients):
         try:
             client._native.flush(_FINALIZER_TIMEOUT_S)
@@ -663,6 +708,9 @@ def _flush_clients_at_child_exit(has_failed: bool) -> None:
             pass  # It is closed already, or belongs to the parent.
         except Error as error:
             logging.getLogger("chainps").warning("flushing a chainps client at exit failed: %s", error)
+            is_incomplete |= has_dropped_pushes(client._native, error)
+    if is_incomplete and not has_failed:
+        exit_failed_child()
 
 
 def _convert_rules(optimizer: Optimizer, initializer: Initializer) -> tuple[_native.Optimizer, _native.Initializer]:
@@ -678,14 +726,20 @@ def _check_table_keys(parameter: str, mapping: Mapping[Table, Value]) -> None:
 
 def _make_pulls(ids: Mapping[Table, Ids], out: Outputs = None) -> tuple[list["_native.Pull"], dict[Table, Rows]]:
     _check_table_keys("ids", ids)
-    outputs = {}
+    outputs: dict[Table, Output] = {}
     if out is not None:
         _check_table_keys("out", out)
-        outputs = {table.name: output for table, output in out.items() if output is not None}
-        if unused_names := outputs.keys() - {table.name for table in ids}:
-            raise InvalidArgumentError(f"out has table {min(unused_names)!r}, which is not a key of ids")
-    pulls = [table._make_pull(table_ids, outputs.get(table.name)) for table, table_ids in ids.items()]
-    return pulls, {table: outputs.get(table.name, rows) for table, (_, _, rows) in zip(ids, pulls, strict=True)}
+        outputs = {_find_output_key(ids, table): output for table, output in out.items() if output is not None}
+    pulls = [table._make_pull(table_ids, outputs.get(table)) for table, table_ids in ids.items()]
+    return pulls, {table: outputs.get(table, rows) for table, (_, _, rows) in zip(ids, pulls, strict=True)}
+
+
+def _find_output_key(ids: Mapping[Table, Ids], table: Table) -> Table:
+    """Invariant: an output belongs to one key of `ids`, which may have several handles of a table."""
+    keys = [table] if table in ids else [key for key in ids if key.name == table.name]
+    if len(keys) != 1:
+        raise InvalidArgumentError(f"out has table {table.name!r}, which is not a key of ids")
+    return keys[0]
 
 
 def _make_pushes(updates: Updates, parameter: str, lr: LearningRates) -> list["_native.Push"]:

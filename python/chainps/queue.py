@@ -13,9 +13,9 @@ from typing import TYPE_CHECKING, Any, Generic, Literal, NoReturn, TypeAlias
 
 from chainps import _native
 from chainps._arguments import Value, check_type, convert_float
-from chainps._loop_tracker import track_calling_loop
+from chainps._loop_tracker import is_called_by_for_statement, track_calling_loop
 from chainps._push_window import PushWindow
-from chainps._rollback import RollbackFollower
+from chainps._rollback import RollbackFollower, call_through_rollbacks
 from chainps._shard_cursor import ShardCursor, decode_shard_name
 from chainps.errors import (
     ArgumentTypeError,
@@ -96,22 +96,23 @@ class Queue:
         Args:
             endless: Workers take turns at these shards, such as the partitions of a log, so they may be fewer.
         """
-        return self._native.add_shards(_encode_names(names), check_type("endless", endless, bool, "a bool"))
+        arguments = _encode_names(names), check_type("endless", endless, bool, "a bool")
+        return self._call_native(_native.ShardQueue.add_shards, *arguments)
 
     def seal(self) -> None:
         """Ends the stream after its current shards. Adding a new one then raises ConflictError."""
-        self._native.seal()
+        self._call_native(_native.ShardQueue.seal)
 
     def skip_shards(self, names: ShardNames) -> None:
         """Ends these shards where they are, even if they are leased or have failed."""
-        self._native.skip_shards(_encode_names(names))
+        self._call_native(_native.ShardQueue.skip_shards, _encode_names(names))
 
     def retry_shards(self, names: ShardNames) -> None:
         """Gives those of `names` that have failed their attempts again."""
-        self._native.retry_shards(_encode_names(names))
+        self._call_native(_native.ShardQueue.retry_shards, _encode_names(names))
 
     def get_progress(self) -> QueueProgress:
-        native = self._native.get_progress()
+        native = self._call_native(_native.ShardQueue.get_progress)
         values = {field.name: getattr(native, field.name) for field in dataclasses.fields(QueueProgress)}
         values["shards"] = [
             ShardProgress(
@@ -140,14 +141,40 @@ class Queue:
             read_shard: `read_shard(name, start_index)` yields the shard's batches from that index on, the same ones
                 each time. While it waits for data, it yields None to keep its lease. Its exceptions count as failed
                 attempts, and are raised.
-            prefetch: Receives each batch one iteration early, for example to call `EmbeddingCollection.prefetch`.
+            prefetch: Receives each batch one iteration early, for example to call `EmbeddingCollection.prefetch`. Each
+                is yielded, with its pushes skipped if the lease has ended meanwhile.
 
         Raises:
             ConflictError: The queue is sealed, and only failed shards remain.
+            UnsupportedOperationError: From the first push, if the iterator may have been read ahead.
         """
         check_type("read_shard", read_shard, Callable, "a function of a shard's name and start_index")
         check_type("prefetch", prefetch, Callable | None, "a function of a batch")
         return QueueBatches(self, read_shard, prefetch)
+
+    def _get_native(self) -> _native.ShardQueue:
+        if self not in self.client._queues:
+            raise NotFoundError(f"queue {self.name!r} did not exist at the restored checkpoint")
+        return self._native
+
+    def _call_native(self, method: Callable[..., Value], *arguments: object) -> Value:
+        return call_through_rollbacks(self.client, lambda: method(self._get_native(), *arguments))
+
+
+@dataclasses.dataclass
+class _ReadAheadGuard:
+    """Invariant: the first push of an iteration belongs to the current batch.
+
+    A wrapper that reads ahead takes several batches before the first push. So does a program that skips its first
+    batch. They differ only if a `for` statement has the iterator itself, whose body then has received each batch.
+    """
+
+    has_no_wrapper: bool = False
+    has_pushed: bool = False
+    passed_batch_count: int = 0  # Before the first push.
+
+    def may_have_read_ahead(self) -> bool:
+        return not self.has_pushed and not self.has_no_wrapper and self.passed_batch_count > 0
 
 
 class QueueBatches(Generic[Value]):
@@ -156,7 +183,8 @@ class QueueBatches(Generic[Value]):
     Attributes:
         shard_name: Of the current batch.
         batch_index: Of the current batch, in its shard.
-        is_repeat: Whether the servers already have pushes of the current batch, which are therefore skipped.
+        is_repeat: Whether the servers already have pushes of the current batch, which are therefore skipped. They
+            are skipped too if its lease has ended after `prefetch`.
     """
 
     def __init__(
@@ -167,9 +195,11 @@ class QueueBatches(Generic[Value]):
     ) -> None:
         self.shard_name, self.batch_index, self.is_repeat = "", 0, False
         # The generator has no reference to this object, so that `break` finalizes both at once.
-        self._batches = _generate_batches(queue, read_shard, prefetch)
+        self._guard = _ReadAheadGuard()
+        self._batches = _generate_batches(queue, read_shard, prefetch, self._guard)
 
     def __iter__(self) -> "QueueBatches[Value]":
+        self._guard.has_no_wrapper = is_called_by_for_statement()
         return self
 
     def __next__(self) -> Value:
@@ -221,48 +251,80 @@ class ShardHolder:
 
 
 def _generate_batches(
-    queue: Queue, read_shard: Callable[[str, int], Iterable[Any]], prefetch: Callable[[Any], object] | None
+    queue: Queue,
+    read_shard: Callable[[str, int], Iterable[Any]],
+    prefetch: Callable[[Any], object] | None,
+    guard: _ReadAheadGuard,
 ) -> Generator[tuple[Any, str, int, bool], None, None]:
     holder = ShardHolder(queue.client)
     try:
         queue.client._finish_setups()
         while True:
             holder.follower.begin_batch()
+            cursor = None
             try:
                 if (lease := _acquire_shard(queue)) is None:
                     return
-                holder.cursors = [
-                    ShardCursor(queue.client._native, lease, lease.get_start_index(), read_shard, prefetch)
-                ]
-                yield from _generate_shard_batches(queue, holder, holder.cursors[0])
+                cursor = ShardCursor(queue.client._native, lease, lease.get_start_index(), read_shard, prefetch)
+                holder.cursors = [cursor]
+                yield from _generate_shard_batches(queue, holder, cursor, guard)
             except RolledBackError:
                 queue.client.accept_rollback()
-                if queue not in queue.client._queues:
-                    raise NotFoundError(f"queue {queue.name!r} did not exist at the restored checkpoint") from None
             holder.release_cursors()
+            # The program may pair the results of `prefetch` with the batches in their order.
+            while cursor is not None and cursor.has_prefetched_batch():
+                cursor.skip_pushes(queue.client._native)
+                yield from _yield_batch(queue, holder, cursor, guard, cursor.take_prefetched_batch())
     finally:
         holder.release_shards()
 
 
 def _generate_shard_batches(
-    queue: Queue, holder: ShardHolder, cursor: ShardCursor
+    queue: Queue, holder: ShardHolder, cursor: ShardCursor, guard: _ReadAheadGuard
 ) -> Generator[tuple[Any, str, int, bool], None, None]:
-    client, follower = queue.client, holder.follower
+    follower = holder.follower
     while cursor.is_open and not follower.is_batch_void:
         follower.begin_batch()
-        if (batch := cursor.read_batch()) is None or follower.is_batch_void:
+        if (batch := cursor.read_batch()) is None:
             continue
-        with _open_window(queue, cursor, track_calling_loop()) as window:
-            follower.is_active = functools.partial(_is_current_window, client, window)
-            yield batch, cursor.name, cursor.batch_index, window.applied_offset > 0
-            holder.check_active()
-            window.is_in_loop, follower.is_active = None, lambda: True
-            client._run_deferred_writes()  # Writes to a Dense belong to this batch.
+        if follower.is_batch_void:
+            cursor.skip_pushes(queue.client._native)
+        yield from _yield_batch(queue, holder, cursor, guard, batch)
         for handle_batch_end in batch_end_handlers:
-            handle_batch_end(client, queue.name, cursor.batch_index)
-        cursor.batch_index += 1
+            handle_batch_end(queue.client, queue.name, cursor.batch_index - 1)
     if not follower.is_batch_void:
         cursor.complete()
+
+
+def _yield_batch(
+    queue: Queue, holder: ShardHolder, cursor: ShardCursor, guard: _ReadAheadGuard, batch: object
+) -> Generator[tuple[Any, str, int, bool], None, None]:
+    client, follower, thread_id = queue.client, holder.follower, threading.get_ident()
+
+    def check_push(_: set[int]) -> None:
+        if threading.get_ident() != thread_id and not any(test() for test in helper_thread_tests):
+            raise UnsupportedOperationError(
+                f"queue {queue.name!r} iterates in another thread; give this thread its own client, and pass "
+                "prefetch= instead of reading ahead"
+            )
+        if guard.may_have_read_ahead():
+            cursor.return_batches()
+            holder.release_shards()
+            raise UnsupportedOperationError(
+                f"{guard.passed_batch_count + 1} batches of queue {queue.name!r} were taken before the first push, "
+                "which may therefore belong to any of them; pass prefetch= instead of reading ahead, and call "
+                "client.push({}) for a batch that you skip"
+            )
+        guard.has_pushed = True
+
+    with _open_window(queue, cursor, track_calling_loop(), check_push) as window:
+        follower.is_active = functools.partial(_is_current_window, client, window)
+        yield batch, cursor.name, cursor.batch_index, window.applied_offset > 0
+        holder.check_active()
+        window.is_in_loop, follower.is_active = None, lambda: True
+        client._run_deferred_writes()  # Writes to a Dense belong to this batch.
+    guard.passed_batch_count += not guard.has_pushed
+    cursor.batch_index += 1
 
 
 def _is_current_window(client: "Client", window: PushWindow) -> bool:
@@ -271,23 +333,20 @@ def _is_current_window(client: "Client", window: PushWindow) -> bool:
 
 def _acquire_shard(queue: Queue) -> _native.ShardLease | None:
     while True:
-        acquisition = queue._native.try_acquire_shard([])
+        acquisition = queue._get_native().try_acquire_shard([])
         if acquisition.lease is not None or acquisition.is_finished:
             return acquisition.lease
         time.sleep(acquisition.retry_delay_s)
 
 
 @contextlib.contextmanager
-def _open_window(queue: Queue, cursor: ShardCursor, is_in_loop: Callable[[], bool] | None) -> Iterator[PushWindow]:
-    client, thread_id = queue.client, threading.get_ident()
-
-    def check_push(_: set[int]) -> None:
-        if threading.get_ident() != thread_id and not any(test() for test in helper_thread_tests):
-            raise UnsupportedOperationError(
-                f"queue {queue.name!r} iterates in another thread; give this thread its own client, and pass "
-                "prefetch= instead of reading ahead"
-            )
-
+def _open_window(
+    queue: Queue,
+    cursor: ShardCursor,
+    is_in_loop: Callable[[], bool] | None,
+    check_push: Callable[[set[int]], None],
+) -> Iterator[PushWindow]:
+    client = queue.client
     offsets = cursor.get_applied_offsets()
     window = PushWindow(
         cursor.recorder,

@@ -136,10 +136,10 @@ class Table:
             None,
         )
         self.client._finish_setups(self.name)
-        if self.client._admit_push(pushes := [push], step, timeout):
+        if receipt := self.client._admit_push(pushes := [push], step, timeout):
             assign_state = self.client._native.assign_optimizer_state
             self.client._run_push(
-                lambda receipt: assign_state(pushes, convert_step(step), convert_timeout(timeout), receipt)
+                receipt, lambda: assign_state(pushes, convert_step(step), convert_timeout(timeout), receipt)
             )
 
     def _select_rows(self, ids: Ids) -> tuple[NDArray[np.uint64], tuple[int, ...]]:

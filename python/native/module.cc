@@ -4,9 +4,12 @@
 #include <pybind11/numpy.h>
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
+#include <unistd.h>
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include <cstdio>
+#include <cstdlib>
 #include <variant>
 
 #include "chainps/client.h"
@@ -55,6 +58,10 @@ class PushReceipt {
   PushOptions make_options(std::optional<uint64_t> step, Timeout timeout) {
     return {step, timeout, [this](const Future& future) { future_ = future; }};
   }
+  [[nodiscard]] std::optional<uint64_t> get_step() const {
+    return future_ ? std::optional(future_->get_step()) : std::nullopt;
+  }
+  [[nodiscard]] bool is_pending() const { return future_ && !future_->is_ready(); }
   /// Returns the step of the push, unless it was not submitted.
   std::optional<uint64_t> mark_interrupted() const {
     if (!future_) return std::nullopt;
@@ -237,6 +244,18 @@ Client connect_client(const std::string& cluster_file, const std::string& worker
                                         .check_interrupt = check_signals});
 }
 
+/// Python's own exit handlers cannot change the exit code. A forked child keeps its own.
+void replace_zero_exit_code() {
+  static pid_t process_id = 0;
+  process_id = getpid();
+  const auto handle_exit = [](int exit_code, void* /*argument*/) {
+    if (exit_code != 0 || getpid() != process_id) return;
+    std::fflush(nullptr);
+    _exit(1);
+  };
+  on_exit(handle_exit, nullptr);
+}
+
 /// Returns false if the exception of a signal handler has replaced `error`.
 bool set_python_error(const Error& error, std::unique_ptr<OwningFuture> future) {
   try {
@@ -348,6 +367,8 @@ void bind_client(py::module_& module) {
       .def("mark_interrupted", &Future::mark_interrupted);
   py::class_<PushReceipt>(module, "PushReceipt")
       .def(py::init())
+      .def("get_step", &PushReceipt::get_step)
+      .def("is_pending", &PushReceipt::is_pending)
       .def("mark_interrupted", &PushReceipt::mark_interrupted);
   py::class_<WorkerProgress>(module, "WorkerProgress")
       .def_readonly("worker_hash", &WorkerProgress::worker_hash)
@@ -381,6 +402,7 @@ void bind_client(py::module_& module) {
       .def("set_min_default_step", &Client::set_min_default_step)
       .def("forget_timed_out_pushes", &Client::forget_timed_out_pushes)
       .def("report_metrics", &Client::report_metrics)
+      .def("has_unreported_pushes", &Client::has_unreported_pushes)
       .def("get_worker_hash", &Client::get_worker_hash)
       .def("get_last_step", &Client::get_last_step);
 }
@@ -396,6 +418,7 @@ PYBIND11_MODULE(_native, module) {
   module.attr("MAX_DIM") = chainps::kMaxDim;
   module.attr("MAX_THREAD_COUNT") = chainps::ClientOptions::kMaxThreadCount;
   module.def("get_default_memory_limit", &chainps::get_default_memory_limit);
+  module.def("replace_zero_exit_code", &chainps::replace_zero_exit_code);
   module.def("find_distinct_ids", &chainps::find_distinct_ids);
   module.def("sum_rows_by_index", &chainps::sum_rows_by_index);
   chainps::bind_errors(module);

@@ -1,5 +1,6 @@
 #include "chainps/client.h"
 
+#include "base/hash.h"
 #include "base/log.h"
 #include "client/arguments.h"
 #include "client/client_core.h"
@@ -81,8 +82,19 @@ struct PreparedPush {
   std::optional<SharedRowsCommand> shared_rows = {};  // Replaces `fragments` in a shared session.
 };
 
-PreparedPush prepare_push(const ClientCore& core, const std::vector<TablePush>& pushes, SectionKind kind,
-                          Completion completion) {
+/// For a push that build_push() has refused, and so has not hashed.
+uint64_t hash_refused_push(std::span<const PushPart> parts) {
+  uint64_t hash = 0;
+  for (const PushPart& part : parts) {
+    hash = hash_bytes(std::as_bytes(part.ids), hash + to_underlying(part.table->id));
+    hash = hash_bytes(std::as_bytes(part.bfloat16_values), hash_bytes(std::as_bytes(part.values), hash));
+  }
+  return hash;
+}
+
+/// `options` is null for a write that takes no step.
+PreparedPush prepare_push(ClientCore& core, const std::vector<TablePush>& pushes, SectionKind kind,
+                          const PushOptions* options, Completion completion) {
   const std::vector<PushPart> parts = make_push_parts(core.get_cluster_id(), pushes, kind);
   const Call call = make_call({.fingerprint = 0}, std::move(completion));
   for (const TablePush& push : pushes) {
@@ -101,10 +113,17 @@ PreparedPush prepare_push(const ClientCore& core, const std::vector<TablePush>& 
     call->byte_count = count_command_bytes(command);
     return {call, {}, std::move(command)};
   }
-  std::vector<Buffer> fragments = build_push(*core.get_range_index(), parts,
-                                             {.rounds_gradients = core.get_options().bfloat16,
-                                              .pool = select_pool(core, parts),
-                                              .fingerprint = &*call->fingerprint});
+  std::vector<Buffer> fragments;
+  try {
+    fragments = build_push(*core.get_range_index(), parts,
+                           {.rounds_gradients = core.get_options().bfloat16,
+                            .pool = select_pool(core, parts),
+                            .fingerprint = &*call->fingerprint});
+  } catch (const Error&) {
+    call->fingerprint = hash_refused_push(parts);
+    if (options != nullptr) core.refuse_push(call, options->step);
+    throw;
+  }
   call->scaled_parts = list_scaled_parts(parts);
   core.get_recorder().record_push(parts, TimePoint::clock::now());
   for (const Buffer& fragment : fragments) call->byte_count += fragment.size() + kRequestOverheadBytes;
@@ -113,7 +132,7 @@ PreparedPush prepare_push(const ClientCore& core, const std::vector<TablePush>& 
 
 Call start_push(ClientCore& core, const std::vector<TablePush>& pushes, SectionKind kind, const PushOptions& options,
                 const Deadline& deadline, Completion completion = {}) {
-  PreparedPush push = prepare_push(core, pushes, kind, std::move(completion));
+  PreparedPush push = prepare_push(core, pushes, kind, &options, std::move(completion));
   Submission submission{std::move(push.call), PushCommand{std::move(push.fragments)}, collect_tables(pushes)};
   if (push.shared_rows) submission.command = *std::move(push.shared_rows);
   return core.submit_push(submission, options, deadline);
@@ -134,7 +153,8 @@ std::pair<Call, Call> start_push_pull(ClientCore& core, const std::vector<TableP
                                       const Deadline& deadline, Completion completion = {}) {
   // `completion` receives the push's failure, so flush() must not report it again.
   const auto ignore_status = [](const Status&) {};
-  PreparedPush push = prepare_push(core, pushes, SectionKind::kGradients, completion ? ignore_status : Completion{});
+  PreparedPush push =
+      prepare_push(core, pushes, SectionKind::kGradients, &options, completion ? ignore_status : Completion{});
   const Call pull = make_call({}, std::move(completion));
   Submission submission{push.call, FlushCommand{}, collect_tables(pushes, pulls)};
   if (push.shared_rows) {
@@ -345,7 +365,7 @@ void Client::delete_rows(const std::vector<TableDeletion>& deletions, const Push
 
 void Client::assign_without_step(const std::vector<TablePush>& pushes, Timeout timeout) {
   const Deadline deadline = core_->begin_blocking_call(timeout);
-  PreparedPush push = prepare_push(*core_, pushes, SectionKind::kAssign, {});
+  PreparedPush push = prepare_push(*core_, pushes, SectionKind::kAssign, nullptr, {});
   SessionCommand command = PushWithoutStepCommand{std::move(push.fragments), push.call->guard};
   if (push.shared_rows) {
     push.shared_rows->operation = RankOperation::kPushWithoutStep;
@@ -399,6 +419,8 @@ void Client::set_min_default_step(uint64_t step) { core_->set_min_default_step(s
 void Client::forget_timed_out_pushes() { core_->forget_timed_out_pushes(); }
 
 void Client::report_metrics(const std::map<std::string, double>& values) { core_->report_metrics(values); }
+
+bool Client::has_unreported_pushes() const { return core_->has_unreported_pushes(); }
 
 uint64_t Client::get_worker_hash() const { return to_underlying(core_->get_worker()); }
 

@@ -112,6 +112,16 @@ void ClientCore::forget_timed_out_pushes() {
   steps_.forget_timed_out_pushes();
 }
 
+void ClientCore::refuse_push(const Call& push, std::optional<uint64_t> step) {
+  const Lock lock = lock_state();
+  steps_.refuse_push(push, step);
+}
+
+bool ClientCore::has_unreported_pushes() const {
+  const Lock lock = lock_state();
+  return steps_.has_unreported_pushes();
+}
+
 ClientCounters ClientCore::get_counters() const {
   const Lock lock = lock_state();
   return counters_;

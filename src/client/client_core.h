@@ -51,6 +51,9 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
 
   void set_min_default_step(uint64_t step);
   void forget_timed_out_pushes();
+  /// See StepTracker for these two.
+  void refuse_push(const Call& push, std::optional<uint64_t> step);
+  [[nodiscard]] bool has_unreported_pushes() const;
   void report_metrics(const std::map<std::string, double>& values);
 
   [[nodiscard]] Deadline make_deadline(Timeout timeout) const;

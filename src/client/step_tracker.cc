@@ -44,6 +44,12 @@ bool StepTracker::is_unused_step(uint64_t step) const {
   return step > get_highest_step() && !timed_out_pushes_.contains(step);
 }
 
+bool StepTracker::has_unreported_pushes() const {
+  const auto is_unreported = [this](const auto& entry) { return !is_timed_out(entry.second); };
+  return std::ranges::any_of(pending_pushes_, is_unreported) ||
+         std::ranges::any_of(unreported_failures_, is_unreported);
+}
+
 // A caller who counts batches by steps needs the same step to retry a failed batch, and the next one to skip it.
 uint64_t StepTracker::select_default_step(const CallState& push) const {
   const bool is_retry = awaited_failure_ && awaited_failure_->fingerprint == push.fingerprint;
@@ -83,6 +89,14 @@ StepTracker::Push StepTracker::submit_push(const Push& push, std::optional<uint6
     timed_out_pushes_.erase(push->step);
   }
   return original;
+}
+
+void StepTracker::refuse_push(const Push& push, std::optional<uint64_t> step) {
+  if (!step && !timed_out_pushes_.empty()) return;  // No push without a step is accepted now.
+  push->step = step.value_or(select_default_step(*push));
+  if (push->step < highest_submitted_step_ || !is_unused_step(push->step)) return;
+  highest_submitted_step_ = push->step;
+  awaited_failure_ = push;
 }
 
 void StepTracker::complete_push(const Push& push, bool is_committed) {

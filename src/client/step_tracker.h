@@ -12,6 +12,7 @@ namespace chainps {
 ///
 /// Invariants, without which a caller would resend a gradient that was applied, or not resend one that was not:
 /// - The default step depends only on the caller's earlier calls, and never on when their outcomes arrive.
+/// - Every push takes a step, whoever refuses its values, so a caller can count its batches by steps.
 /// - A step whose push has timed out is not reused until the caller has received that push's outcome.
 /// - Every failure is reported, unless the caller has submitted the same push again. A flush reports only those that
 ///   no call, future or completion does.
@@ -30,10 +31,15 @@ class StepTracker {
   /// Whether submit_push() would start a new push for `step`.
   [[nodiscard]] bool is_unused_step(uint64_t step) const;
 
+  /// Whether a push is pending or has failed, and the caller has received neither its error nor a timeout.
+  [[nodiscard]] bool has_unreported_pushes() const;
+
   void set_min_default_step(uint64_t step) { min_default_step_ = step; }
 
   /// Gives `push` its step and returns it, or returns the earlier push that it repeats. Throws for an invalid step.
   Push submit_push(const Push& push, std::optional<uint64_t> step);
+  /// Lets `push`, whose values the client has refused, take its step as if the servers had refused it.
+  void refuse_push(const Push& push, std::optional<uint64_t> step);
   /// Call it in step order, after setting the status. The step of a push that is not committed may be used again.
   void complete_push(const Push& push, bool is_committed);
 

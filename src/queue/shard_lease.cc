@@ -24,7 +24,7 @@ ShardLease::~ShardLease() {
 uint64_t ShardLease::get_start_index() const { return lease_->get_shard().position.batch_index; }
 
 bool ShardLease::begin_batch(uint64_t batch_index) {
-  if (std::exchange(batch_index_, batch_index) != batch_index) push_count_ = 0;
+  if (std::exchange(batch_index_, batch_index) != batch_index) push_count_ = timed_out_step_ = 0;
   lease_->renew(batch_index);
   const auto now = std::chrono::steady_clock::now();
   if (lease_->get_shard().lease.is_endless != 0 && now >= rotation_time_ && !lease_->has_ended()) {
@@ -35,13 +35,28 @@ bool ShardLease::begin_batch(uint64_t batch_index) {
   return !lease_->has_ended();
 }
 
+// Invariant: each applied push has its own offset, and only a retry takes that of its predecessor. A successor, which
+// meets no timeout, then numbers the pushes in the same way.
 void ShardLease::push(std::vector<TablePush> pushes, const PushOptions& options) {
-  const uint64_t offset = (push_count_ + 1) * kOffsetsPerPush;
+  Client& client = lease_->get_store().get_client();
+  uint64_t push_count = push_count_;
+  if (timed_out_step_ != 0 && options.step != timed_out_step_) {
+    client.flush(options.timeout);
+    if (client.get_last_step() >= timed_out_step_) ++push_count;
+  }
+  const uint64_t offset = (push_count + 1) * kOffsetsPerPush;
   if (offset > get_applied_offset(batch_index_)) {
     pushes.push_back(make_position_part(batch_index_, offset));
-    lease_->get_store().get_client().push(pushes, options);
+    try {
+      client.push(pushes, options);
+    } catch (const PushTimeoutError& error) {
+      push_count_ = push_count;
+      timed_out_step_ = error.get_step();
+      throw;
+    }
   }
-  ++push_count_;
+  push_count_ = push_count + 1;
+  timed_out_step_ = 0;
 }
 
 bool ShardLease::complete() { return lease_->finish(ShardOutcome::kCompleted); }

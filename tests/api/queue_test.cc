@@ -58,6 +58,26 @@ TEST_F(QueueTest, AddsEachNameOnceEvenAfterItIsCompleted) {
   EXPECT_EQ(client_.get_last_step(), 0U);
 }
 
+TEST_F(QueueTest, APushAfterATimeoutIsSkippedByTheNextHolder) {
+  queue_.add_shards(make_names(2));
+  for (const bool is_retried : {false, true}) {
+    auto lease = queue_.acquire_shard();
+    std::optional<Future> future;
+    try {
+      const Outage outage;
+      lease->push(increment_, {.timeout = 20ms});
+    } catch (const PushTimeoutError& error) {
+      future = error.get_future();
+    }
+    is_retried ? lease->push(increment_, {.step = future.value().get_step()}) : future.value().wait();
+    lease->push(increment_);
+    auto successor = queue_.take_shard(lease->get_name());
+    for (int push_index = 0; push_index < 3; ++push_index) successor->push(increment_);
+    EXPECT_TRUE(successor->complete());
+    EXPECT_THAT(pull_counts(client_), Each(is_retried ? 6 : 3));
+  }
+}
+
 TEST_F(QueueTest, ATakeoverFencesOnlyThatShard) {
   queue_.add_shards(make_names(2));
   auto lost = queue_.acquire_shard();

@@ -1,12 +1,15 @@
 """Pushes that an exception or the end of a child process interrupts."""
 
+import contextlib
 import importlib
 import signal
 import subprocess
 import sys
+from subprocess import PIPE
 
 import pytest
 from numpy.testing import assert_array_equal
+from server_pause import pause_servers
 
 import chainps
 
@@ -284,3 +287,57 @@ def test_failed_push_is_reported_after_an_interrupt_has_replaced_its_error(clien
         client.flush()
     client.flush()
     table.push([0], [[1, 1]])
+
+
+UNCLOSED_WORKER_SCRIPT = """
+import multiprocessing, os, sys
+import chainps
+
+def run_worker():
+    global table
+    table = chainps.connect(sys.argv[1], max_pending_steps=4).get_table(sys.argv[2])
+    table.push([0], [[1, 1]])
+    table.client.flush()
+    print(flush=True)
+    os.read(0, 1) if sys.argv[3] != "child" else os.read(descriptor, 1)
+    if sys.argv[3] != "idle":
+        table.push([0], [[1, 1]])
+    if sys.argv[3] == "collected":
+        del table
+
+if sys.argv[3] == "child":
+    descriptor = os.dup(0)
+    (process := multiprocessing.get_context("fork").Process(target=run_worker)).start()
+    process.join()
+    sys.exit(process.exitcode)
+run_worker()
+"""
+
+
+def test_exit_fails_only_if_it_drops_pending_pushes(cluster, table, name):
+    expected_codes = {"global": 1, "collected": 1, "child": 1, "idle": 0}
+    with contextlib.ExitStack() as stack:
+        workers = {}
+        for variant in expected_codes:
+            command = [sys.executable, "-c", UNCLOSED_WORKER_SCRIPT, cluster.cluster_file, name, variant]
+            workers[variant] = stack.enter_context(subprocess.Popen(command, stdin=PIPE, stdout=PIPE))
+            assert workers[variant].stdout.readline() == b"\n"
+        with pause_servers(cluster):
+            for worker in workers.values():
+                worker.stdin.close()
+            assert {variant: worker.wait(120) for variant, worker in workers.items()} == expected_codes
+
+
+@pytest.mark.parametrize("ending", ["with", "close", "earlier_client"])
+def test_client_that_closes_inside_an_except_clause_sends_its_writes(cluster, client, name, ending):
+    torch = pytest.importorskip("torch")
+    embedding_class = importlib.import_module("chainps.torch").Embedding
+    earlier_client = cluster.connect()
+    try:
+        client.get_table(name)
+    except chainps.NotFoundError:
+        writer = earlier_client if ending == "earlier_client" else cluster.connect()
+        with writer if ending == "with" else contextlib.closing(writer):
+            embedding = embedding_class.from_pretrained(torch.full((3, 1), 7.0), client=writer, name=name)
+    earlier_client.close()
+    assert client.get_table(embedding.table.name).pull(range(3)).ravel().tolist() == [7] * 3

@@ -121,3 +121,14 @@ def test_job_applies_each_batch_once_after_pending_steps_are_abandoned(cluster, 
         assert run_job(client, name, lambda index, _: repeated_batches.append(index)) == list(range(40))
     assert repeated_batches[0] in (16, 20)
     assert read_counts(cluster, name, 40) == [1] * 40
+
+
+@pytest.mark.parametrize("max_pending_steps", [0, 4])
+def test_push_with_nan_takes_one_default_step(cluster, table, name, max_pending_steps):
+    for end_index in (4, 6):
+        with cluster.connect(name, max_pending_steps=max_pending_steps) as client:
+            for batch in range(client.last_step, end_index):
+                for _ in range(2 if batch == 2 else 1):  # The same data again keeps the step.
+                    with contextlib.suppress(chainps.InvalidArgumentError):
+                        client.push({table: ([batch], [[float("nan") if batch == 2 else -1, 0]])})
+    assert table.pull(range(6))[:, 0].tolist() == [1, 1, 0, 1, 1, 1]

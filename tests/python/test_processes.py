@@ -153,7 +153,8 @@ def test_exit_succeeds_while_daemon_threads_are_blocked(cluster, table, name, ru
         print("exiting")
     """
     try:
-        assert run_script(PRELUDE + source, cluster.cluster_file, name) == "exiting\n"
+        # The code reports the pending push. A crash or an exception would show in the code or in the output.
+        assert run_script(PRELUDE + source, cluster.cluster_file, name, expected_exit_code=1) == "exiting\n"
     finally:
         for pid in list_server_pids(cluster):
             os.kill(pid, signal.SIGCONT)

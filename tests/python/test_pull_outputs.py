@@ -76,3 +76,15 @@ def test_an_output_that_would_need_a_copy_is_refused(table, out, message):
 def test_an_output_without_ids_is_refused(client, table):
     with pytest.raises(chainps.InvalidArgumentError, match="not a key of ids"):
         client.pull({}, out={table: np.zeros((4, 2), np.float32)})
+
+
+def test_two_handles_of_one_table_have_their_own_outputs(client, table, name):
+    other = client.get_table(name)
+    table.assign([1, 2], [[1, 1], [2, 2]])
+    outputs = {handle: np.zeros((1, 2), np.float32) for handle in (table, other)}
+    for out in (outputs, {other: outputs[other]}):
+        rows = client.pull({table: [1], other: [2]}, out=out)
+        assert (rows[table].tolist(), rows[other].tolist()) == ([[1, 1]], [[2, 2]])
+        assert rows[other] is outputs[other]
+    with pytest.raises(chainps.InvalidArgumentError, match="not a key of ids"):
+        client.pull({table: [1], other: [2]}, out={client.get_table(name): outputs[table]})

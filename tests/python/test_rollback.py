@@ -134,3 +134,61 @@ def test_rollback_reaches_a_rank_that_waits_for_the_push_of_another(cluster, tab
     for rank in reversed(ranks):
         rank.close()
     table.client.accept_rollback()
+
+
+def test_iterator_does_not_continue_in_a_dropped_queue_of_the_same_name(cluster, client, name, tmp_path):
+    client.create_queue(name).seal()
+    client.save_checkpoint(tmp_path)
+    client.drop_queue(name)
+    queue = client.create_queue(name)
+    queue.add_shards(["0"])
+    with pytest.raises(chainps.NotFoundError, match="did not exist at the restored checkpoint"):
+        for _ in queue.iterate_batches(read_shard):
+            roll_back(cluster, tmp_path)
+            client.sync()
+
+
+def test_calls_of_a_queue_follow_a_rollback_in_its_loop(cluster, client, name, tmp_path):
+    table, queue = client.create_table(name, 1, chainps.SGD(1)), client.create_queue(name)
+    queue.add_shards(["0"])
+    queue.seal()
+    client.save_checkpoint(tmp_path)
+    shard_counts, prefetched_batches = [], []
+    for batch in queue.iterate_batches(read_shard, prefetch=prefetched_batches.append):
+        assert prefetched_batches.pop(0) == batch
+        if not shard_counts:
+            roll_back(cluster, tmp_path)
+        shard_counts.append(queue.get_progress().shard_count)
+        table.push([batch], [[-1]])
+    assert shard_counts == [1] * (2 + BATCH_COUNT)
+    assert table.pull(range(BATCH_COUNT)).ravel().tolist() == [1] * BATCH_COUNT
+
+
+@pytest.mark.parametrize(
+    ("owner", "function"), [(chainps._native.ShardQueue, "open"), (chainps.Client, "_follow_session")]
+)
+def test_interrupted_accept_rollback_may_be_repeated(cluster, client, name, tmp_path, monkeypatch, owner, function):
+    def raise_interrupt(*_):
+        raise KeyboardInterrupt
+
+    table, queue = client.create_table(name, 1, chainps.SGD(1)), client.create_queue(name)
+    queue.add_shards(["0"])
+    client.save_checkpoint(tmp_path)
+    table.push([0], [[-1]])
+    roll_back(cluster, tmp_path)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(owner, function, raise_interrupt)
+        client.accept_rollback()
+    client.accept_rollback()
+    assert (queue.get_progress().pending_count, table.pull([0]).item(), client.last_step) == (1, 0, 0)
+
+
+def test_client_of_a_replaced_model_saves_no_checkpoint(cluster, client, table, tmp_path):
+    client.save_checkpoint(tmp_path / "first")
+    table.push([0], [[1, 1]])
+    client.flush()
+    roll_back(cluster, tmp_path / "first")
+    with pytest.raises(chainps.RolledBackError):
+        client.save_checkpoint(tmp_path / "second")
+    assert not (tmp_path / "second").exists()
+    client.accept_rollback()

@@ -1,0 +1,186 @@
+"""Which batch a push belongs to, and whether it repeats an earlier one."""
+
+import collections
+import contextlib
+import itertools
+import random
+import sys
+
+import numpy as np
+import pytest
+from server_pause import pause_servers
+from test_queue import BATCH_COUNT, count_batch, create_queue, read_counts, read_shard
+
+import chainps
+from chainps._push_window import PushWindow
+
+
+def test_push_that_reuses_the_step_of_a_refused_one_is_applied(client, name):
+    table = client.create_table(name, 2, chainps.SGD(1, max_gradient_norm=10))
+    for batch in create_queue(client, name, 1).iterate_batches(read_shard):
+        with contextlib.suppress(chainps.InvalidArgumentError):
+            table.push([batch], [[-100 if batch == 1 else -1, 0]], step=client.last_step + 1)
+    assert read_counts(table, 1)[0] == [1, 0, 1, 1]
+
+
+def test_push_with_a_step_is_applied_while_one_without_is_pending(client, name, table):
+    step = 1
+    for batch in create_queue(client, name, 12).iterate_batches(read_shard):
+        table.push([batch], [[-1, 0]], step=step)
+        step = table.push_async([batch], [[0, -1]]).step + 1
+    assert read_counts(table, 12) == [[1] * 12 * BATCH_COUNT] * 2
+
+
+def test_repeated_step_is_the_same_push_or_raises(cluster, client, name, table):
+    for batch in create_queue(client, name, 1).iterate_batches(read_shard):
+        with pause_servers(cluster):
+            future = table.push_async([batch], [[-1, 0]])
+            with pytest.raises(chainps.ConflictError, match="different data"):
+                table.push([batch], [[0, -1]], step=future.step)
+        for _ in range(2):
+            table.push([batch], [[-1, 0]], step=future.step)
+    assert read_counts(table, 1) == [[1] * BATCH_COUNT, [0] * BATCH_COUNT]
+
+
+@contextlib.contextmanager
+def interrupt_admission(call_count):
+    """Raises KeyboardInterrupt at the nth call inside `admit_push`, which is where Python handles signals."""
+    calls = itertools.count()
+
+    def profile(frame, event, _):
+        while frame is not None and frame.f_code is not PushWindow.admit_push.__code__:
+            frame = frame.f_back
+        if frame is not None and event in ("call", "c_return") and next(calls) == call_count:
+            raise KeyboardInterrupt
+
+    sys.setprofile(profile)
+    try:
+        yield
+    finally:
+        sys.setprofile(None)
+
+
+def test_retry_after_an_interrupt_at_any_call_keeps_the_next_push(client, name, table):
+    queue, interrupt_count = create_queue(client, name, 20), 0
+    while not queue.get_progress().is_finished:
+        for batch in (batches := queue.iterate_batches(read_shard)):
+            step = client.last_step + 1
+            try:
+                with interrupt_admission(None if batches.is_repeat else batch):
+                    table.push([batch], [[-1, 0]], step=step)
+            except KeyboardInterrupt:
+                interrupt_count += 1
+                table.push([batch], [[-1, 0]], step=step)
+                break
+            count_batch(table, batch, 1)
+        batches.close()
+    assert 10 < interrupt_count < 20 * BATCH_COUNT
+    assert read_counts(table, 20) == [[1] * 20 * BATCH_COUNT] * 2
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_generated_loops_apply_each_acknowledged_push_once(client, name, seed):
+    """A batch makes the same calls each time. Refused pushes go to tables of their own, so none looks replaced."""
+    push_count, shard_count, faults = 3, 10, random.Random(seed)
+    tables = [client.create_table(f"{name}-{index}", 1, chainps.SGD(1, max_gradient_norm=9)) for index in range(3)]
+    queue, expected = create_queue(client, name, shard_count, max_attempt_count=1000), collections.Counter()
+
+    def push(table, batch, kind):
+        update = {table: ([batch], [[{"large": -100, "nan": np.nan}.get(kind, -1)]])}
+        step = None
+        if faults.random() < 0.5:
+            client.flush()
+            step = client.last_step + faults.randint(1, 3)
+        if kind == "async":
+            return client.push_async(update, step)
+        while kind == "timeout":
+            try:
+                return client.push(update, step, timeout=faults.choice([0, 1e-4, 1]))
+            except chainps.PushTimeoutError as error:
+                step = error.step
+            except chainps.TimeoutError:
+                pass
+        with contextlib.suppress(chainps.InvalidArgumentError):
+            client.push(update, step)
+        return None
+
+    while not queue.get_progress().is_finished:
+        for batch in queue.iterate_batches(read_shard, prefetch=faults.choice([None, id])):
+            kinds = random.Random(seed * 1000 + batch).choices(["plain", "async", "timeout", "large", "nan"], k=3)
+            break_index = faults.randrange(4 * push_count)
+            for table, kind in list(zip(tables, kinds, strict=True))[:break_index]:
+                push(table, batch, kind)
+                expected[table.name, batch] = int(kind not in ("large", "nan"))
+            if break_index <= push_count:
+                break
+    ids = range(shard_count * BATCH_COUNT)
+    assert len(expected) == push_count * len(ids)
+    for table in tables:
+        assert table.pull(ids).ravel().tolist() == [expected[table.name, batch] for batch in ids]
+
+
+def read_ahead_in_generator(batches):
+    previous = next(batches)
+    for batch in batches:
+        yield previous
+        previous = batch
+    yield previous
+
+
+def read_ahead_in_pairs(batches):
+    return (batch for batch, _ in itertools.pairwise(batches))
+
+
+@pytest.mark.parametrize("read_ahead", [read_ahead_in_generator, read_ahead_in_pairs])
+def test_reading_ahead_is_refused_each_time_and_loses_no_batch(client, name, table, read_ahead):
+    queue = create_queue(client, name, 1)
+    for _ in range(2):
+        with pytest.raises(chainps.UnsupportedOperationError, match="pass prefetch="):
+            for batch in read_ahead(queue.iterate_batches(read_shard)):
+                count_batch(table, batch)
+    for batch in queue.iterate_batches(read_shard):
+        count_batch(table, batch)
+    assert read_counts(table, 1)[0] == [1] * BATCH_COUNT
+
+
+def test_loops_may_skip_batches_or_push_nothing(client, name, table):
+    for batch in create_queue(client, name, 1).iterate_batches(read_shard):
+        if batch >= 2:
+            count_batch(table, batch)
+    for index, batch in enumerate(create_queue(client, f"{name}-wrapped", 1).iterate_batches(read_shard)):
+        if index == 0:
+            client.push({})
+        elif index == 3:
+            count_batch(table, batch, 1)
+    evaluation = create_queue(client, f"{name}-evaluation", 2)
+    assert list(enumerate(evaluation.iterate_batches(read_shard))) == [(index, index) for index in range(8)]
+    assert evaluation.get_progress().is_finished
+    assert read_counts(table, 1) == [[0, 0, 1, 1], [0, 0, 0, 1]]
+
+
+def test_push_for_a_batch_that_a_for_loop_has_returned_is_refused(client, name, table):
+    def take_batch(batches):
+        for batch in batches:
+            if abs(batch) >= 0:
+                return batch
+        return None
+
+    batches = create_queue(client, name, 1).iterate_batches(read_shard)
+    batch = take_batch(batches)
+    with pytest.raises(chainps.UnsupportedOperationError, match=r"with next\(\)"):
+        count_batch(table, batch)
+    batches.close()
+    count_batch(table, batch)
+    assert read_counts(table, 1)[0] == [1, 0, 0, 0]
+
+
+def test_each_prefetched_batch_is_yielded_after_a_takeover(cluster, client, name, table):
+    queue, prefetched_batches, repeats = create_queue(client, name, 2), collections.deque(), []
+    for batch in (batches := queue.iterate_batches(read_shard, prefetch=prefetched_batches.append)):
+        assert prefetched_batches.popleft() == batch
+        if batch == 1:
+            with cluster.connect() as other:
+                other.get_queue(name).skip_shards(["0"])
+        count_batch(table, batch)
+        repeats += [batch] * batches.is_repeat
+    assert (repeats, read_counts(table, 2)[0]) == ([2], [1, 0, 0, 0, 1, 1, 1, 1])
