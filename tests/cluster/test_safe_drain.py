@@ -201,7 +201,8 @@ def test_drain_ignores_the_old_map_of_a_manager_that_is_cut_off(namespace_cluste
     cluster.start(ranges=3, thread_count=1)
     cluster.network.cut_links(["manager-2"], ["manager-0", "manager-1", *cluster.servers])
     wait_until(lambda: not call_etcd(cluster.source_file, 2, "/v3/kv/range", {"key": "AA=="}))
-    wait_until(lambda: cluster.get_status()["etcd_error"])
+    command = ["status", "--json", "--cluster", cluster.write_file_for_manager("manager-2:7100")]
+    wait_until(lambda: json.loads(run_chainps(*command).stdout)["etcd_error"])
     cluster.restart_nodes("server-0")
     wait_until(lambda: cluster.get_status("server-1"), lambda status: status["healthy"] and status["map_version"] > 2)
     for _ in range(12):  # The command asks a random manager first.
