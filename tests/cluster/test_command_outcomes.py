@@ -104,10 +104,14 @@ def test_gather_names_a_full_disk_and_can_be_repeated(cluster, tmp_path):
 
 def test_checkpoint_replaces_the_leftovers_of_a_crashed_manifest_writer(cluster, tmp_path):
     cluster.start()
+    push_row(cluster)
     (tmp_path / "saved").mkdir()
     (tmp_path / "saved/manifest.chainps.a1B2c3.chainps-tmp").touch()
     cluster.run_command("checkpoint", "--output", tmp_path / "saved")
     run_chainps("export", tmp_path / "saved", "--output", tmp_path / "exported")
+    assert push_row(cluster) == 2
+    cluster.run_command("restore", tmp_path / "saved")
+    assert push_row(cluster) == 2
 
 
 def test_killed_worker_does_not_count_as_inactive_after_a_restart(cluster):

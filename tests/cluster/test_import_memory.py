@@ -73,7 +73,11 @@ def test_failed_import_keeps_a_new_table_that_a_worker_has_trained(cluster, star
         assert table.pull([0, ROW_COUNT])[:, 0].tolist() == [1, -1]
 
 
-@pytest.mark.xfail(reason="an import can neither reserve memory nor delete the rows that it has created", strict=False)
+@pytest.mark.xfail(
+    reason="an import can neither reserve memory nor delete the rows that it has created",
+    raises=AssertionError,
+    strict=False,
+)
 def test_import_that_runs_out_of_memory_changes_nothing(cluster, start_process, tmp_path):
     cluster.start("--memory-limit", "256MiB", "--threads", 1, ranges=3)
     path = tmp_path / "model.safetensors"

@@ -373,7 +373,10 @@ def roll_back_etcd_and_last_old_server(cluster):
     return old_servers, new_servers
 
 
-@pytest.mark.xfail(reason="no running node can tell this from a power loss at the time of the old directory")
+@pytest.mark.xfail(
+    reason="no running node can tell this from a power loss at the time of the old directory",
+    raises=pytest.fail.Exception,
+)
 def test_old_directory_and_wiped_etcd_serve_no_old_rows_before_a_newer_directory_returns(namespace_cluster):
     roll_back_etcd_and_last_old_server(namespace_cluster)
     with pytest.raises(chainps.TimeoutError):

@@ -92,6 +92,8 @@ def test_new_range_does_not_end_a_drain_that_has_enough_targets(namespace_cluste
 def test_scale_down_to_three_servers_survives_a_pause_of_one(namespace_cluster):
     cluster = namespace_cluster
     cluster.start(servers=6)
+    with run_workers(cluster) as steps:
+        wait_for_steps(steps)
     stopping = cluster.get_chain()
     paused = next(name for name in cluster.servers if name not in stopping)
     cluster.signal_nodes(signal.SIGTERM, *stopping)
@@ -99,9 +101,9 @@ def test_scale_down_to_three_servers_survives_a_pause_of_one(namespace_cluster):
     cluster.pause_nodes(paused)
     time.sleep(1)
     cluster.resume_nodes(paused)
-    for name in stopping:
-        cluster.processes[name].wait(30)
+    assert [cluster.processes[name].wait(30) for name in stopping] == [0] * 3
     chainps.connect(cluster.file, timeout=5).close()
+    assert (check_counts(cluster) >= steps).all()
 
 
 def test_stop_command_saves_the_model_and_ends_every_server(namespace_cluster):
