@@ -149,7 +149,7 @@ void MemoryAdmission::release_window(LogIndex acknowledged_index) {
 }
 
 MemoryAdmission::MemberUsage MemoryAdmission::find_fullest_member() const {
-  MemberUsage fullest{server_.id, server_.memory.get_usage()};
+  MemberUsage fullest{server_.id, server_.memory.get_growth_usage()};
   for (const ServerId member : downstream_members_) {
     const MemoryUsage& usage = server_.downstream_memory.usages[member];
     if (usage.get_free_bytes() < fullest.usage.get_free_bytes()) fullest = {member, usage};
@@ -186,7 +186,7 @@ bool MemoryAdmission::can_admit(size_t growth_bytes) const {
 Buffer MemoryAdmission::build_report_message(FrameType type, LogIndex index) {
   Buffer message = messages_.allocate_message(type, index, (1 + downstream_members_.size()) * sizeof(MemoryUsage));
   const std::span<MemoryUsage> report = view_usage_report(message);
-  report.front() = server_.memory.get_usage();
+  report.front() = server_.memory.get_growth_usage();
   std::ranges::transform(downstream_members_, report.begin() + 1,
                          [this](ServerId member) { return server_.downstream_memory.usages[member]; });
   reported_free_bytes_ = report.front().get_free_bytes();
@@ -203,7 +203,7 @@ void MemoryAdmission::handle_report_message(const Buffer& message) {
 }
 
 bool MemoryAdmission::is_report_stale() const {
-  const size_t free_bytes = server_.memory.get_usage().get_free_bytes();
+  const size_t free_bytes = server_.memory.get_growth_usage().get_free_bytes();
   const auto [smaller, larger] = std::minmax(free_bytes, reported_free_bytes_);
   return larger - smaller > larger / kAmpleMemoryDivisor;
 }

@@ -15,10 +15,14 @@ SyncedEpochWriter::SyncedEpochWriter(const ServerContext& server, const RangeCon
 }
 
 void SyncedEpochWriter::try_start_snapshot() {
-  if (server_.disk.snapshot_token.use_count() > kMaxFirstSnapshotCount && !is_bug_seeded("all_snapshots_at_once"))
+  const bool awaits_lower_rank = std::ranges::any_of(std::span(server_.disk.rank_tokens).first(rank_),
+                                                     [](const auto& token) { return token.use_count() > 1; });
+  if ((awaits_lower_rank || server_.disk.snapshot_token.use_count() > kMaxFirstSnapshotCount) &&
+      !is_bug_seeded("all_snapshots_at_once"))
     return snapshot_timer_.fire_within(kHeartbeatInterval);
   snapshot_token_ = server_.disk.snapshot_token;
   replica_writer_ = std::make_unique<ReplicaWriter>(server_.disk, config_.arc, log_);
+  replica_writer_->take_reserved_space();
   replica_writer_->set_observer([this] { handle_snapshot_sync(); });
   replica_writer_->record_epoch(epoch_);
 }
@@ -70,6 +74,7 @@ void SyncedEpochWriter::handle_snapshot_sync() {
     record_probe("synced_snapshot");
     snapshot_.epoch = epoch_;
     snapshot_token_.reset();
+    rank_token_.reset();
     log_file_->append_frame(ChainMessageBuilder{config_.id, epoch_}.build_message(FrameType::kStreamEnd));
     log_file_->request_sync(log_.get_last_index());
     log_end_bytes_ = log_file_->get_byte_count();

@@ -65,6 +65,8 @@ class SyncedEpochWriter final : public LogPersistence {
   std::unique_ptr<LogWriter> log_file_;
   std::optional<uint64_t> log_end_bytes_;  // Set once `replica_writer_` is durable in `epoch_`.
   std::shared_ptr<void> snapshot_token_;
+  uint32_t rank_ = compute_snapshot_rank(config_, server_.id);
+  std::shared_ptr<void> rank_token_ = server_.disk.rank_tokens.at(rank_);  // Until the first snapshot is durable.
   Timer snapshot_timer_{server_.transport, [this] { try_start_snapshot(); }};
   LogIndex logged_applied_index_{};
 };

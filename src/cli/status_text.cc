@@ -99,6 +99,10 @@ std::string format_warnings(const StatusReport& report) {
       text += replace_control_characters(fmt::format("Warning: {} is out of service: {}", server.info.name, failure)) +
               '\n';
     }
+    if (server.missing_save_bytes > 0) {
+      text += fmt::format("Warning: {} could not save its replicas at a stop. Free {} bytes in its data directory.\n",
+                          replace_control_characters(server.info.name), server.missing_save_bytes);
+    }
   }
   for (const LocalNode& node : report.local_nodes) {
     if (node.role != NodeRole::kServer && !is_running(node.process)) {

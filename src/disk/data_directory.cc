@@ -216,6 +216,16 @@ bool DataDirectory::has_data_files() const {
          });
 }
 
+bool DataDirectory::has_stopped_without_snapshot(ServerId server, const RangeConfig& range) const {
+  const auto marker = marker_contents_.find(server);
+  if (marker == marker_contents_.end() || has_stopped_without_map(server)) return false;
+  const std::optional<StopMarker>& content = marker->second;
+  return content && std::ranges::none_of(content->files, [&](const SavedFile& file) {
+           const auto name = DataFileName::parse_text(file.name);
+           return !name || (name->kind == DataFileKind::kSnapshot && range.may_read_file(name->arc));
+         });
+}
+
 bool DataDirectory::has_stopped_without_map(ServerId server) const {
   const DataFileName* marker = find_element(stop_markers_, server, &DataFileName::server);
   return marker != nullptr && std::ranges::none_of(inherited_files_, [&](const DataFileName& name) {

@@ -31,6 +31,8 @@ class LogWriter {
   /// a delay that paces the caller's retries.
   LogWriter(Transport& transport, DataDirectory& directory, DataFile file, std::function<void(LogWriter&)> on_sync);
 
+  /// See OutputFile.
+  void take_reserved_space(uint64_t byte_count) { records_.get_file().take_reserved_space(byte_count); }
   void append_frame(Buffer frame);
   /// get_synced_index() returns at least `index` once all frames appended so far are durable.
   void request_sync(LogIndex index);

@@ -1,5 +1,6 @@
 #include "disk/replica_writer.h"
 
+#include "base/arithmetic.h"
 #include "base/check.h"
 #include "base/test_hooks.h"
 
@@ -8,8 +9,6 @@ namespace {
 
 /// A file's name identifies the range, and only its kStreamApply messages carry an epoch.
 constexpr ChainMessageBuilder kStoredMessages;
-
-uint64_t subtract_or_zero(uint64_t minuend, uint64_t subtrahend) { return minuend - std::min(minuend, subtrahend); }
 
 }  // namespace
 

@@ -37,6 +37,8 @@ class ReplicaWriter final : public LogPersistence {
   [[nodiscard]] uint64_t get_push_limit() const override;
   [[nodiscard]] std::optional<LogIndex> get_durable_index() const override;
   void set_observer(std::function<void()> observer) override { observer_ = std::move(observer); }
+  /// Call it at once on a writer without `sources`, if its snapshot takes the place of the replica's save.
+  void take_reserved_space() { next_->take_reserved_space(count_live_bytes(log_)); }
   /// Only the observer may call it. The file then has a durable snapshot, or continues one.
   [[nodiscard]] const LogWriter& get_current_file() const { return *current_; }
   [[nodiscard]] bool has_complete_snapshot() const { return current_ != nullptr; }

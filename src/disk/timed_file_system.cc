@@ -30,6 +30,7 @@ class TimedFileSystem::Output final : public OutputFile {
   Output(TimedFileSystem& parent, const std::string& path)
       : parent_(parent), file_(parent.file_system_.create_file(path)) {}
 
+  void take_reserved_space(uint64_t byte_count) override { file_->take_reserved_space(byte_count); }
   void append_bytes(Buffer bytes) override { file_->append_bytes(std::move(bytes)); }
   void sync_bytes(std::function<void(const Status&)> callback) override {
     file_->sync_bytes(parent_.measure_operation(std::move(callback)));

@@ -63,6 +63,11 @@ class ThreadedFileSystem::Output final : public OutputFile {
 
   void leave_free_space() override { leaves_free_space_ = true; }
 
+  void take_reserved_space(uint64_t byte_count) override {
+    if (const SpaceReservation* reservation = parent_.reservation_)
+      parent_.submit_job(path_, [=] { reservation->release_held_bytes(byte_count); });
+  }
+
   void make_volatile() override {
     parent_.submit_job(path_, [state = state_] { state->run_unless_failed([&] { state->file->make_volatile(); }); });
   }

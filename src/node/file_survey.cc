@@ -49,6 +49,8 @@ std::vector<StoredReplicaReport> FileSurvey::list_needed_replicas() const {
       const bool has_stopped = contains_value(record->info.stopped_predecessors, writer);
       if (server_.is_durable() || (range.has_synced_participant(writer) && !has_stopped))
         replicas.push_back({range.id, writer});
+      else if (server_.directory.has_stopped_without_snapshot(writer, range))
+        replicas.push_back({range.id, writer, StoredReplicaReport::kNoSnapshot});
     }
   }
   return replicas;
@@ -63,7 +65,9 @@ void FileSurvey::adopt_map() {
     const auto report = std::ranges::find_if(previous_reports, [&](const StoredReplicaReport& other) {
       return other.range == replica.range && other.writer == replica.writer;
     });
-    if (report != previous_reports.end()) {
+    if (replica.position) {
+      reports_.push_back(replica);
+    } else if (report != previous_reports.end()) {
       reports_.push_back(*report);
     } else if (replica == previous_replica) {
       current_replica_ = replica;
@@ -96,7 +100,7 @@ void FileSurvey::handle_result(const ReplicaLoader::Result& result) {
   } else if (server_.map.find_server(server_.id) == nullptr) {
     reports_.pop_back();  // A rebuild may come much later, and reads these files again.
   } else if (result.lacks_snapshot && !server_.is_durable()) {
-    report.position = {kFirstEpoch, kNoLogIndex};  // Its logs of the synced epochs are then complete.
+    report.position = StoredReplicaReport::kNoSnapshot;  // Its logs of the synced epochs are then complete.
   } else {
     write_warning("cannot use the files of range {}: {}", to_underlying(report.range), result.status.message);
   }

@@ -22,7 +22,7 @@ class FileSurvey {
   [[nodiscard]] const std::vector<StoredReplicaReport>& get_reports() const { return reports_; }
 
  private:
-  /// Returns a report without a position for each replica that a rebuild may need.
+  /// Returns a report for each replica that a rebuild may need. It has no position if its files must be read.
   [[nodiscard]] std::vector<StoredReplicaReport> list_needed_replicas() const;
   [[nodiscard]] std::vector<StoredReplicaReport> list_synced_replicas() const;
   void read_next_replica();

@@ -8,34 +8,73 @@
 
 namespace chainps {
 
+namespace {
+/// A save that takes less writes only its complete marker.
+constexpr Duration kPartialMarkerInterval = 500ms;
+}  // namespace
+
 OrderlyStop::OrderlyStop(const ServerContext& server, std::vector<std::unique_ptr<Replica>> replicas,
                          MapVersion map_version)
     : server_(server),
-      replicas_(std::move(replicas)),
       map_version_(map_version),
-      saver_timer_(server.transport, [this] { start_savers(); }) {
-  for (const auto& replica : replicas_) replica->stop_serving();
+      saver_timer_(server.transport, [this] { start_savers(); }),
+      rank_token_(server.disk.rank_tokens.front()),
+      next_marker_time_(server.transport.get_time() + kPartialMarkerInterval) {
+  for (const auto& replica : replicas) replica->stop_serving();
+  for (auto& replica : replicas) {
+    const RangeConfig& config = replica->get_config();
+    const JoinerLog& log = replica->get_joiner_log();
+    const bool has_log =
+        log.get_segment_count() > 0 || !log.get_files().empty() || config.has_synced_participant(server.id);
+    const bool is_replacement = !server.is_durable() && replica->prepare_snapshot_replacement();
+    const uint32_t rank = replica->get_log() != nullptr ? compute_snapshot_rank(config, server.id) : 0;
+    const uint32_t group = is_replacement ? 2 : has_log ? 0 : 1;
+    saves_.push_back({std::move(replica), group * kSnapshotRankCount + rank, has_log, is_replacement});
+  }
+  std::ranges::stable_sort(saves_, {}, &PlannedSave::tier);
   if (server.is_durable()) return;
-  const auto replacements =
-      std::ranges::stable_partition(replicas_, std::not_fn(&Replica::prepare_snapshot_replacement));
-  first_replacement_index_ = replicas_.size() - replacements.size();
   saver_timer_.fire_within(0s);
-  if (replacements.empty()) return;
+  if (std::ranges::none_of(saves_, &PlannedSave::is_replacement)) return;
   server.directory.get_file_system().measure_free_bytes(server.directory.get_path(), [this](uint64_t free_bytes) {
     has_space_for_all_replicas_ = free_bytes >= server_.memory.get_allocated_bytes();
     saver_timer_.fire_within(0s);
   });
 }
 
-void OrderlyStop::permit_replacements() {
-  if (!std::exchange(are_replacements_permitted_, true) && writes_files()) saver_timer_.fire_within(0s);
+void OrderlyStop::add_progress(SaveProgress& progress) const {
+  if (!writes_files()) return;
+  if (unfinished_tier_ < progress.unfinished_tier) {
+    progress.unfinished_tier = unfinished_tier_;
+    progress.unfinished_thread_index = server_.thread_index;
+  }
+  // A marker that survived a power loss without the map would vouch for files that the next process cannot find.
+  if (server_.stored_map_version < map_version_) progress.are_files_durable = progress.may_write_marker = false;
+  if (unfinished_tier_ != SaveProgress::kNoTier) progress.are_files_durable = false;
+  for (size_t index = 0; index < saves_.size(); ++index) {
+    if (is_saved(index)) {
+      std::ranges::copy(savers_[index].get_files(), std::back_inserter(progress.marker.files));
+      continue;
+    }
+    // The process exits after the complete marker, so no replica may then remain only in memory.
+    CHAINPS_CHECK(!progress.are_files_durable);
+    // With disk durability, every range has logs.
+    if (saves_[index].has_log || server_.is_durable()) progress.may_write_marker = false;
+  }
+}
+
+void OrderlyStop::permit_writes(const SaveProgress& progress) {
+  const std::pair previous_tiers(permitted_tier_, exclusive_tier_);
+  permitted_tier_ = progress.unfinished_tier;
+  if (progress.unfinished_thread_index == server_.thread_index) exclusive_tier_ = progress.unfinished_tier;
+  if (writes_files() && previous_tiers != std::pair(permitted_tier_, exclusive_tier_)) saver_timer_.fire_within(0s);
 }
 
 void OrderlyStop::restart_save() {
   if (phase_ == StopPhase::kStopped) return;
   record_probe("save_restarted");
   ++restart_count_;
-  are_replicas_saved_ = false;
+  unfinished_tier_ = 0;
+  listed_file_count_ = 0;
   is_writing_marker_ = false;
   has_checked_synced_snapshots_ = true;  // They may be missing, so they replace nothing.
   for (ReplicaSaver& saver : savers_) saver.restart_writes();
@@ -47,10 +86,11 @@ void OrderlyStop::remove_replaced_snapshots() {
   // The next process finds the replacements only through the stored map.
   CHAINPS_CHECK(server_.stored_map_version >= map_version_);
   if (!std::exchange(has_checked_synced_snapshots_, true)) {
-    for (const auto& replica : replicas_) replica->remove_replaced_snapshots(nullptr);
+    for (const PlannedSave& save : saves_) save.replica->remove_replaced_snapshots(nullptr);
   }
   for (size_t index = 0; index < savers_.size(); ++index) {
-    if (const DataFile file = savers_[index].take_saved_snapshot()) replicas_[index]->remove_replaced_snapshots(file);
+    if (const DataFile file = savers_[index].take_saved_snapshot())
+      saves_[index].replica->remove_replaced_snapshots(file);
   }
   server_.directory.remove_released_files();
 }
@@ -63,46 +103,51 @@ void OrderlyStop::start_savers() {
     saver_timer_.fire_within(kHeartbeatInterval);
   }
   auto active_count = std::ranges::count(savers_, false, &ReplicaSaver::is_finished);
-  while (active_count < kMaxActiveSaverCount && savers_.size() < replicas_.size()) {
-    const bool is_sequential = savers_.size() >= first_replacement_index_ && !has_space_for_all_replicas_;
-    if (is_sequential && (!are_replacements_permitted_ || !is_map_stored || active_count > 0)) return;
-    savers_.emplace_back(server_, *replicas_[savers_.size()], [this] { saver_timer_.fire_within(0s); });
+  while (active_count < kMaxActiveSaverCount && savers_.size() < saves_.size()) {
+    const PlannedSave& save = saves_[savers_.size()];
+    if (save.tier > permitted_tier_) break;
+    const bool is_sequential = save.is_replacement && !has_space_for_all_replicas_;
+    if (is_sequential && (save.tier != exclusive_tier_ || !is_map_stored || active_count > 0)) break;
+    savers_.emplace_back(server_, *save.replica, [this] { saver_timer_.fire_within(0s); });
     if (restart_count_ > 0) savers_.back().restart_writes();
     if (!savers_.back().is_finished()) ++active_count;
   }
-  are_replicas_saved_ = active_count == 0;
+  size_t index = 0;
+  while (is_saved(index)) ++index;
+  unfinished_tier_ = index < saves_.size() ? saves_[index].tier : SaveProgress::kNoTier;
 }
 
-bool OrderlyStop::are_files_durable() const {
-  return !writes_files() || (are_replicas_saved_ && server_.stored_map_version >= map_version_);
-}
-
-void OrderlyStop::add_files(StopMarker& marker) const {
-  // A rebuild takes the marker's list for all that this server held, so it must cover every replica in full.
-  CHAINPS_CHECK(!writes_files() || savers_.size() == replicas_.size());
-  CHAINPS_CHECK(std::ranges::all_of(savers_, &ReplicaSaver::is_finished));
-  for (const ReplicaSaver& saver : savers_) std::ranges::copy(saver.get_files(), std::back_inserter(marker.files));
-}
-
-void OrderlyStop::write_marker(const StopMarker& marker) {
-  // A marker that survived a power loss without its files, or without the map, would vouch for missing data.
-  CHAINPS_CHECK(are_files_durable());
-  if (phase_ == StopPhase::kStopped || std::exchange(is_writing_marker_, true)) return;
-  if (!writes_files()) return handle_marker_write(restart_count_, {});
+void OrderlyStop::write_marker(const SaveProgress& progress) {
+  if (!progress.may_write_marker || phase_ == StopPhase::kStopped || is_writing_marker_) return;
+  const StopMarker& marker = progress.marker;
+  const TimePoint now = server_.transport.get_time();
+  if (!progress.are_files_durable) {
+    if (marker.files.size() <= listed_file_count_ || now < next_marker_time_) return;
+    record_probe("partial_stop_marker");
+  }
+  is_writing_marker_ = true;
+  listed_file_count_ = marker.files.size();
+  next_marker_time_ = now + kPartialMarkerInterval;
+  if (!writes_files()) return handle_marker_write(restart_count_, /*is_complete=*/true, {});
   // Even without a map this server may be a joiner. Its marker then proves to a rebuild that its log is empty.
   DataDirectory& directory = server_.directory;
   const DataFileName name{server_.map.cluster_id, server_.map.version,      StopMarker::kFileNumber, server_.id,
                           {0, UINT64_MAX},        DataFileKind::kStopMarker};
-  directory.get_file_system().replace_file(directory.get_path(name), encode_record_file(encode_message(marker)),
-                                           std::bind_front(&OrderlyStop::handle_marker_write, this, restart_count_));
+  directory.get_file_system().replace_file(
+      directory.get_path(name), encode_record_file(encode_message(marker)),
+      std::bind_front(&OrderlyStop::handle_marker_write, this, restart_count_, progress.are_files_durable));
 }
 
-void OrderlyStop::handle_marker_write(uint64_t restart_count, const Status& status) {
+void OrderlyStop::handle_marker_write(uint64_t restart_count, bool is_complete, const Status& status) {
   if (restart_count != restart_count_) return;  // That marker lists the files of an abandoned save.
   is_writing_marker_ = false;
-  if (!status.is_ok()) return server_.directory.record_write_error(status);
+  if (!status.is_ok()) {
+    listed_file_count_ = 0;
+    return server_.directory.record_write_error(status);
+  }
+  if (!is_complete) return;
   // The process may exit from now on, so no replica may remain only in memory.
-  CHAINPS_CHECK(!writes_files() || are_replicas_saved_);
+  CHAINPS_CHECK(!writes_files() || unfinished_tier_ == SaveProgress::kNoTier);
   phase_ = StopPhase::kStopped;
   server_.report_timer.fire_within(0s);
 }

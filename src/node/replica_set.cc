@@ -79,18 +79,24 @@ void ReplicaSet::adopt_map(const ClusterMap& previous_map) {
   has_adopted_ranges_ = !server_.map.ranges.empty();
 }
 
-bool ReplicaSet::advance_early_save() {
+EarlySaveProgress ReplicaSet::advance_early_save(uint32_t max_rank) {
   constexpr uint64_t kMaxUnsyncedBytes = 256 * kMiB;
   ptrdiff_t active_count = 0;
   uint64_t unsynced_bytes = 0;
+  EarlySaveProgress progress;
   for (const auto& [id, replica] : replicas_) {
-    if (active_count < kMaxActiveSaverCount) replica->start_early_snapshot();
+    const uint32_t rank = compute_snapshot_rank(replica->get_config(), server_.id);
+    if (active_count < kMaxActiveSaverCount && rank <= max_rank) replica->start_early_snapshot();
     const ReplicaWriter* snapshot = replica->get_early_snapshot();
     if (snapshot == nullptr) continue;
-    if (!snapshot->has_complete_snapshot()) ++active_count;
+    if (!snapshot->has_complete_snapshot()) {
+      ++active_count;
+      progress.unfinished_rank = std::min(progress.unfinished_rank, rank);
+    }
     unsynced_bytes += snapshot->count_unsynced_bytes();
   }
-  return unsynced_bytes <= kMaxUnsyncedBytes;
+  progress.is_current = unsynced_bytes <= kMaxUnsyncedBytes;
+  return progress;
 }
 
 std::vector<std::unique_ptr<Replica>> ReplicaSet::release_replicas() {

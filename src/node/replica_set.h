@@ -15,6 +15,11 @@ namespace chainps {
 /// Per thread. Each buffers one step of its file, so this bounds the memory of a save.
 inline constexpr ptrdiff_t kMaxActiveSaverCount = 32;
 
+struct EarlySaveProgress {
+  uint32_t unfinished_rank = kSnapshotRankCount;  // The lowest with an incomplete snapshot.
+  bool is_current = true;                         // False if too much waits in memory for the disk.
+};
+
 /// The replicas of one server thread. Creates and drops them as the map changes, and routes frames to them.
 class ReplicaSet {
  public:
@@ -26,8 +31,8 @@ class ReplicaSet {
   /// server without which the managers have recovered a lost map, and they evict it for its refusal.
   [[nodiscard]] Status validate_memberships(const ClusterMap& map) const;
   void adopt_map(const ClusterMap& previous_map);
-  /// Starts the next early snapshots: see Replica. Returns false if too much of them waits in memory for the disk.
-  bool advance_early_save();
+  /// Starts the next early snapshots (see Replica) whose compute_snapshot_rank() is at most `max_rank`.
+  EarlySaveProgress advance_early_save(uint32_t max_rank);
   /// Leaves the set empty.
   std::vector<std::unique_ptr<Replica>> release_replicas();
 

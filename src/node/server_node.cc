@@ -346,7 +346,7 @@ void ServerNode::handle_tick() {
   peer_survey_.handle_tick();
   directory_.remove_released_files();
   // The first owner number ends a restore. Only thread 0 receives it.
-  if (!is_map_inherited_ && registry_.get_highest_owner() != 0) directory_.remove_replaced_cluster_files();
+  if (!is_map_inherited_ && has_admitted_worker()) directory_.remove_replaced_cluster_files();
   directory_.update_budget();
   const bool has_new_registry = registry_.get_version() != inherited_registry_version_;
   if (stores_configuration() && (!is_map_inherited_ || fence_ != MapFence{} || has_new_registry)) {
@@ -401,7 +401,8 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
           .is_stored_map_stale = !has_synced_range_ && context_.is_stored_map_synced(),
           .full_server = context_.memory_refusals.find_full_server(context_.transport.get_time()),
           .memory_refusal_count = context_.memory_refusals.count,
-          .min_client_version = clients_.get_min_protocol_version()};
+          .min_client_version = clients_.get_min_protocol_version(),
+          .missing_save_bytes = missing_save_bytes_};
 }
 
 }  // namespace chainps

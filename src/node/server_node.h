@@ -53,13 +53,16 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   /// `service` must exist as long as the thread receives frames.
   void set_service(NodeService& service) { service_ = &service; }
 
-  bool advance_early_save() { return replicas_.advance_early_save(); }
+  EarlySaveProgress advance_early_save(uint32_t max_rank) { return replicas_.advance_early_save(max_rank); }
   /// The first call makes the thread stop for good: it ends its roles and adopts no further map.
   OrderlyStop& begin_stop();
   /// See OrderlyStop::restart_save().
   void restart_save();
   /// Reports an error of the whole data directory like a failed write of this thread.
   void record_write_error(const Status& status) { directory_.record_write_error(status); }
+  void set_missing_save_bytes(uint64_t byte_count) { missing_save_bytes_ = byte_count; }
+  /// False during a restore. Only thread 0 knows it.
+  [[nodiscard]] bool has_admitted_worker() const { return registry_.get_highest_owner() != 0; }
   [[nodiscard]] bool is_stopping() const { return stop_.has_value(); }
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
@@ -103,6 +106,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   MapSubscriptions map_subscriptions_{transport_};
   MapVersion refused_map_version_{};
   std::string map_error_;
+  uint64_t missing_save_bytes_ = 0;
   Registry registry_;
   const RegistryVersion inherited_registry_version_ = registry_.get_version();
   TimedFileSystem file_system_;

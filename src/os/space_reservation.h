@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 
 namespace chainps {
 
@@ -11,7 +12,13 @@ namespace chainps {
 /// Thread-safe.
 class SpaceReservation {
  public:
-  explicit SpaceReservation(dev_t device) : device_(device) {}
+  /// `release` frees that much of any further space that a file holds for the save.
+  explicit SpaceReservation(
+      dev_t device, std::function<void(uint64_t)> release = [](uint64_t) {})
+      : device_(device), release_(std::move(release)) {}
+
+  /// It may block on the disk.
+  void release_held_bytes(uint64_t byte_count) const { release_(byte_count); }
 
   void set_byte_count(uint64_t byte_count) { byte_count_ = byte_count; }
   [[nodiscard]] uint64_t get_byte_count() const { return byte_count_; }
@@ -19,6 +26,7 @@ class SpaceReservation {
 
  private:
   dev_t device_;
+  std::function<void(uint64_t)> release_;
   std::atomic<uint64_t> byte_count_ = 0;
 };
 

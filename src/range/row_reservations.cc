@@ -53,7 +53,7 @@ size_t RowReservations::estimate_growth_bytes(const Buffer& fragment) const {
 
 // Estimates are far too high for pushes to existing rows. Limiting their sum limits the room that they can hide.
 bool RowReservations::is_memory_ample(const Buffer& fragment, size_t estimated_bytes) const {
-  const MemoryUsage allocation{memory_.get_allocated_bytes(), memory_.get_usage().limit_bytes};
+  const MemoryUsage allocation{memory_.get_allocated_bytes(), memory_.get_growth_usage().limit_bytes};
   return memory_.get_reserved_bytes() + estimated_bytes <= allocation.get_free_bytes() / kAmpleMemoryDivisor &&
          !assigns_optimizer_state(fragment);
 }

@@ -70,6 +70,15 @@ class MemorySource {
     return {get_allocated_bytes() + get_reserved_bytes(), std::min(limit_bytes, get_savable_bytes()), limit_bytes};
   }
 
+  /// Lowers the limit of get_growth_usage() to what the disk can save now, with the space that other files leave.
+  void set_growth_limit_bytes(size_t byte_count) { growth_limit_bytes_.store(byte_count, std::memory_order_relaxed); }
+  /// The usage that admits new rows. Copies follow get_usage(), because a full disk must not stop repairs.
+  [[nodiscard]] MemoryUsage get_growth_usage() const {
+    MemoryUsage usage = get_usage();
+    usage.limit_bytes = std::min<uint64_t>(usage.limit_bytes, growth_limit_bytes_.load(std::memory_order_relaxed));
+    return usage;
+  }
+
   /// Announces that get_allocated_bytes() may soon reach `total_bytes`, so that pages can be faulted in beforehand.
   /// Replaces the previous hint; 0 withdraws it.
   virtual void set_prefault_hint(size_t /*total_bytes*/) {}
@@ -77,6 +86,7 @@ class MemorySource {
  private:
   std::atomic<size_t> reserved_bytes_ = 0;
   std::atomic<size_t> savable_bytes_ = SIZE_MAX;
+  std::atomic<size_t> growth_limit_bytes_ = SIZE_MAX;
 };
 
 }  // namespace chainps

@@ -31,6 +31,8 @@ HostNodes::HostNodes(const RunOptions& options)
 }
 
 HostNodes::~HostNodes() {
+  request_server_stops();
+  wait_for_servers();
   std::error_code error;
   remove_all(etcd_directory_, error);
 }
@@ -80,7 +82,7 @@ void HostNodes::start_servers(const RunPlan& plan) {
          fmt::format("--grace-period={}", options_.grace_period / 1s),
          format_option("threads", options_.thread_count, get_default_thread_count(indexes.size())),
          format_option("memory-limit", options_.memory_limit_bytes, get_default_memory_limit() / indexes.size()),
-         format_option("disk-limit", options_.disk_limit_bytes, plan.disk_limit_bytes)});
+         format_option("disk-limit", options_.disk_limit_bytes, plan.disk_limits.at(index))});
     servers_.emplace_back(std::move(spec));
   }
 }
@@ -114,8 +116,11 @@ void HostNodes::restart_failed_nodes() {
   }
 }
 
-void HostNodes::stop_nodes(const std::vector<ChildProcess>& nodes) {
+void HostNodes::request_stops(const std::vector<ChildProcess>& nodes) {
   for (const ChildProcess& node : nodes) send_signal(node.get_id(), SIGINT);
+}
+
+void HostNodes::wait_for_exits(const std::vector<ChildProcess>& nodes) {
   for (const ChildProcess& node : nodes) {
     while (!node.get_exit_code()) std::this_thread::sleep_for(10ms);
   }

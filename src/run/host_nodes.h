@@ -32,6 +32,7 @@ class ChildProcess {
 class HostNodes {
  public:
   explicit HostNodes(const RunOptions& options);
+  /// Invariant: the servers save on every way out of a task, because its exit kills them.
   ~HostNodes();
   HostNodes(const HostNodes&) = delete;
   HostNodes& operator=(const HostNodes&) = delete;
@@ -46,14 +47,19 @@ class HostNodes {
   void check_nodes() const;
   /// Starts the nodes again that have exited with an error. The others were asked to stop.
   void restart_failed_nodes();
+  void request_server_stops() const { request_stops(servers_); }
   /// Returns once the servers have saved their replicas and exited.
-  void stop_servers() const { stop_nodes(servers_); }
-  void stop_managers() const { stop_nodes(managers_); }
+  void wait_for_servers() const { wait_for_exits(servers_); }
+  void stop_managers() const {
+    request_stops(managers_);
+    wait_for_exits(managers_);
+  }
 
  private:
   [[nodiscard]] std::vector<uint32_t> list_own_indexes(const RunPlan& plan, uint32_t node_count) const;
   [[nodiscard]] ProcessSpec make_spec(const std::string& role, uint32_t index) const;
-  static void stop_nodes(const std::vector<ChildProcess>& nodes);
+  static void request_stops(const std::vector<ChildProcess>& nodes);
+  static void wait_for_exits(const std::vector<ChildProcess>& nodes);
 
   const RunOptions& options_;
   std::deque<PortReservation> ports_;     // The control ports come first.

@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
+#include <numeric>
+#include <ranges>
 #include <set>
 
 #include "base/containers.h"
@@ -13,7 +16,9 @@
 #include "manager/etcd_records.h"
 #include "manager/manager_process.h"
 #include "manager/restore.h"
+#include "membership/decision/rebuild_decision.h"
 #include "net/address.h"
+#include "os/location.h"
 
 namespace chainps {
 namespace {
@@ -22,9 +27,11 @@ namespace fs = std::filesystem;
 
 constexpr const char* kRunRecordName = "run.record";
 constexpr const char* kCatalogName = "checkpoints.record";
+constexpr const char* kTaskLockName = "tasks.lock";
 constexpr Duration kNodeStartTimeout = 2min;
-/// Without progress, once all servers run.
+/// For which awaits_missing_files() must hold. The managers need a few failure timeouts to give up earlier processes.
 constexpr Duration kRecoveryTimeout = 20s;
+constexpr Duration kStallWarningDelay = kRecoveryTimeout + 2s;
 constexpr Duration kCallTimeout = 1s;
 /// Per server, and far more than an idle one reads.
 constexpr uint64_t kMinProgressBytes = 8 * kMiB;
@@ -59,7 +66,85 @@ uint32_t count_server_directories(const fs::path& directory) {
   return server_count;
 }
 
+/// A server cannot see that those of other hosts share its file system. One that holds more than an equal share, as
+/// after a requeue on more hosts, must take new rows until its replicas have moved.
+std::vector<uint64_t> divide_disk_space(const fs::path& directory, const ClusterFile& cluster, uint32_t server_count) {
+  std::vector<uint64_t> limits(server_count);
+  for (uint32_t index = 0; index < server_count; ++index)
+    limits[index] = count_file_bytes(get_record_path(cluster, index).parent_path());
+  const uint64_t server_bytes = std::reduce(limits.begin(), limits.end());
+  const uint64_t total_bytes =
+      fs::space(directory).available + server_bytes + count_file_bytes(cluster.checkpoint_directory);
+  for (uint64_t& limit : limits) {
+    const double share = static_cast<double>(limit) / static_cast<double>(std::max<uint64_t>(server_bytes, 1));
+    limit = std::max(total_bytes / server_count, static_cast<uint64_t>(share * static_cast<double>(total_bytes)));
+  }
+  return limits;
+}
+
+/// Only the owner can open a lock file, because any reader could lock it.
+FileDescriptor lock_run_file(const fs::path& directory, const char* name, int operation) {
+  FileDescriptor file = open_file(directory / name, O_RDWR | O_CREAT, kPrivateFileMode);
+  fchmod(file.get(), kPrivateFileMode);  // Earlier releases let everyone read it.
+  if (flock(file.get(), operation | LOCK_NB) == 0) return file;
+  if (errno != EWOULDBLOCK) throw_errno("cannot lock --run-dir {:?}", directory.native());
+  throw_error(StatusCode::kConflict, "another job uses --run-dir {:?}", directory.native());
+}
+
+/// Whether every directory of the run has a server that has read its files, and the cluster waits for other files.
+bool awaits_missing_files(const StatusResponse& status, uint32_t server_count) {
+  const ClusterMap& map = status.map;
+  const auto is_idle = [](const ServerStatus& server) {
+    return server.is_reachable && server.disk_delay < kCallTimeout;
+  };
+  if (std::ranges::count_if(status.servers, is_idle) < server_count) return false;
+  if (!status.store_status.is_ok()) return status.store_status.code != StatusCode::kUnavailable;
+  if (map.ranges.empty()) return true;
+  const auto is_absent = [&](const ServerStatus& server) {
+    return server.is_reachable && !map.is_available(server.info.id);
+  };
+  if (std::ranges::any_of(status.servers, is_absent)) return false;
+  return std::ranges::any_of(map.ranges, [&](const RangeConfig& range) {
+    if (!is_rebuild_running(map, range))
+      return std::ranges::none_of(range.members, std::bind_front(&ClusterMap::is_available, &map));
+    return std::ranges::any_of(status.servers, [&](const ServerStatus& server) {
+      const ReplicaReport* report = find_element(server.replicas, range.id, &ReplicaReport::range);
+      return server.is_reachable && report != nullptr && report->phase == ReplicaPhase::kAwaitsRemoval;
+    });
+  });
+}
+
+/// Returns the existing checkpoints whose training no restore has discarded, the latest first.
+std::vector<std::string> list_checkpoints(const fs::path& run_directory) {
+  const auto catalog = read_record_file<CheckpointCatalog>(run_directory / kCatalogName);
+  std::vector<std::string> locations;
+  const auto add_location = [&](std::string location) {
+    if (location.empty()) return;
+    if (!is_object_location(location) && !fs::exists(location)) {
+      location = run_directory / "checkpoints" / fs::path(location).filename();  // The run may have been moved.
+      if (!fs::exists(location)) return;
+    }
+    if (!contains_value(locations, location)) locations.push_back(std::move(location));
+  };
+  add_location(catalog.latest_directory);
+  for (const CatalogEntry& entry : std::views::reverse(catalog.checkpoints)) {
+    if (entry.is_saved() && !entry.is_undone) add_location(entry.directory);
+  }
+  return locations;
+}
+
+/// Whether the latest checkpoint began in a later map than any that the servers have stored, and so after their saves.
+bool is_checkpoint_newer(const fs::path& run_directory, const StatusResponse& status) {
+  const auto catalog = read_record_file<CheckpointCatalog>(run_directory / kCatalogName);
+  const CatalogEntry* latest = catalog.find_latest();
+  return latest != nullptr && latest->cluster_id == status.map.cluster_id && latest->map_version > status.map.version;
+}
+
 }  // namespace
+
+FileDescriptor lock_run_for_task(const RunOptions& options) {
+  return lock_run_file(options.run_directory, kTaskLockName, LOCK_SH);
+}
 
 void save_catalog(const RunOptions& options, const ClusterFile& cluster, std::string& saved_record) {
   const StoreResult result = EtcdClient(cluster).read_record(CheckpointCatalog::kKey);
@@ -72,12 +157,9 @@ RunStart::RunStart(const RunOptions& options, TaskBoard& board, std::function<vo
     : options_(options),
       board_(board),
       pause_(std::move(pause)),
-      lock_(open_file(options.run_directory / "run.lock", O_RDWR | O_CREAT)) {
+      lock_(lock_run_file(options.run_directory, "run.lock", LOCK_EX)) {
   const fs::path& directory = options.run_directory;
-  if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) throw_errno("cannot lock --run-dir {:?}", directory.native());
-    throw_error(StatusCode::kConflict, "another job uses --run-dir {:?}", directory.native());
-  }
+  std::ignore = lock_run_file(directory, kTaskLockName, LOCK_EX);
   record_ = read_record_file<RunRecord>(directory / kRunRecordName);
   if (exists(directory / kRunRecordName)) return;
   for (const fs::path& path : {directory / kClusterFileName, directory / kServersDirectoryName}) {
@@ -137,7 +219,7 @@ RunPlan RunStart::configure_cluster() {
     start_count = std::max(start_count, read_record_file<RunRecord>(get_record_path(cluster, index)).start_count);
   if (start_count < record_.start_count) {
     directory_status_ = {StatusCode::kDataLoss, "their directories are missing, or older than the last start"};
-    std::ignore = choose_checkpoint(directory_status_.message);
+    check_rollback(directory_status_.message, /*may_accept_data_loss=*/false);
   }
   wait_for_tasks();
 
@@ -148,10 +230,7 @@ RunPlan RunStart::configure_cluster() {
   }
   const uint32_t server_count = requested.server_count > 0 ? requested.server_count : hosts.size();
   plan.server_count = std::max({server_count, requested.replica_count, directory_count});
-  // A server cannot see that those of other hosts share its file system.
-  plan.disk_limit_bytes = (fs::space(directory).available + count_file_bytes(cluster.servers_directory) +
-                           count_file_bytes(cluster.checkpoint_directory)) /
-                          plan.server_count;
+  plan.disk_limits = divide_disk_space(directory, cluster, plan.server_count);
 
   cluster.server_count = plan.server_count;
   cluster.range_count = requested.range_count > 0 ? requested.range_count : std::max(64U, plan.server_count);
@@ -210,10 +289,13 @@ Status RunStart::wait_until_serving(StatusResponse& status) const {
   std::tuple<uint64_t, size_t, uint32_t> progress;
   uint64_t peak_allocated_bytes = 0;
   const ClusterId replaced_cluster = status.map.cluster_id;  // A manager may not have noticed the restore yet.
-  for (TimePoint progress_time = TimePoint::clock::now();; pause_()) {
+  Duration stall_duration{};
+  Duration verdict_duration{};
+  for (TimePoint poll_time = TimePoint::clock::now();; pause_()) {
     const uint64_t read_bytes = check_tasks();
     Status result;
     size_t running_count = 0;
+    bool lacks_files = false;
     try {
       status = fetch_status(cluster_, kCallTimeout);
       if (replaced_cluster != ClusterId{} && status.map.cluster_id == replaced_cluster)
@@ -224,39 +306,65 @@ Status RunStart::wait_until_serving(StatusResponse& status) const {
       for (const ServerStatus& server : status.servers) allocated_bytes += server.allocated_bytes;
       peak_allocated_bytes = std::max(peak_allocated_bytes, allocated_bytes);
       running_count = status.store_status.code != StatusCode::kUnavailable ? status.list_reachable_servers().size() : 0;
+      // No push is at stake before the first worker. A restore reports its own failure.
+      lacks_files = record_.cluster_id == ClusterId{}
+                        ? running_count >= cluster_.server_count
+                        : !status.restore && awaits_missing_files(status, cluster_.server_count);
     } catch (const Error& error) {
       result = error.get_status();
     }
+    // The rest of a longer interval was a pause of this process, and perhaps of the whole job.
     const TimePoint now = TimePoint::clock::now();
+    const Duration interval = std::min<Duration>(now - std::exchange(poll_time, now), 2 * kCallTimeout);
     const std::tuple current((read_bytes + peak_allocated_bytes) / (kMinProgressBytes * cluster_.server_count),
                              std::max(running_count, std::get<1>(progress)),
                              status.restore ? status.restore->loaded_part_count : 0);
-    if (std::exchange(progress, current) != current) progress_time = now;
-    // Every directory of the run has its server then, so that nothing could end the wait.
-    if (running_count >= cluster_.server_count && now - progress_time >= kRecoveryTimeout)
-      return {StatusCode::kDataLoss, result.message};
-    if (now - progress_time >= kNodeStartTimeout) {
-      throw_error(StatusCode::kTimeout, "only {} of {} servers have reached the managers: {}", running_count,
-                  cluster_.server_count, result.message);
+    const bool has_progress = std::exchange(progress, current) != current;
+    stall_duration = has_progress ? 0s : stall_duration + interval;
+    // One poll that a busy manager answers late withdraws only its own interval.
+    verdict_duration =
+        has_progress ? 0s : std::max<Duration>(verdict_duration + (lacks_files ? interval : -interval), 0s);
+    if (verdict_duration >= kRecoveryTimeout) return {StatusCode::kDataLoss, result.message};
+    if (stall_duration >= kStallWarningDelay && stall_duration - interval < kStallWarningDelay)
+      write_warning("still waiting for the servers: {}", result.message);
+    if (stall_duration >= kNodeStartTimeout) {
+      throw_error(StatusCode::kTimeout, "the start has made no progress for {} s, with {} of {} servers: {}",
+                  kNodeStartTimeout / 1s, running_count, cluster_.server_count, result.message);
     }
   }
 }
 
-std::string RunStart::choose_checkpoint(const std::string& reason) const {
-  if (record_.cluster_id == ClusterId{}) return {};
-  std::string location = read_record_file<CheckpointCatalog>(options_.run_directory / kCatalogName).latest_directory;
-  const fs::path moved_path = options_.run_directory / "checkpoints" / fs::path(location).filename();
-  if (!location.empty() && !fs::exists(location) && exists(moved_path)) location = moved_path;
-  if (!location.empty() && options_.allows_rollback) return location;
+void RunStart::check_rollback(const std::string& reason, bool may_accept_data_loss) const {
+  if (record_.cluster_id == ClusterId{}) return;
+  const std::vector<std::string> locations = list_checkpoints(options_.run_directory);
+  if (!locations.empty() && options_.allows_rollback) return;
   throw_error(
       StatusCode::kDataLoss, "the servers' files in {:?} lack the model: {}\n{}{}", options_.run_directory.native(),
       reason,
-      directory_status_.is_ok() && !options_.accepts_data_loss
+      may_accept_data_loss
           ? "If only some servers have crashed, add --accept-data-loss to continue from the saves of the others.\n"
           : "",
-      location.empty()
+      locations.empty()
           ? "The run has no checkpoint. To start again from an empty model, choose another --run-dir."
-          : fmt::format("To continue from {:?}, without any later pushes, add --allow-rollback.", location));
+          : fmt::format("To continue from {:?}, without any later pushes, add --allow-rollback.", locations.front()));
+}
+
+void RunStart::replace_model(const std::string& reason) const {
+  RestoreOptions restore{.server_count = cluster_.server_count, .assumes_stopped = true};
+  if (record_.cluster_id == ClusterId{}) return void(request_restore(cluster_, restore));
+  for (const std::string& location : list_checkpoints(options_.run_directory)) {
+    write_warning("rolling back to {:?}, because the servers' files lack the model: {}", location, reason);
+    restore.location = location;
+    try {
+      return void(request_restore(cluster_, restore));
+    } catch (const Error& error) {
+      // Any other error may pass, and is no reason to discard more pushes.
+      if (error.get_code() != StatusCode::kNotFound && error.get_code() != StatusCode::kDataLoss) throw;
+      write_warning("cannot restore {:?}: {}", location, error.what());
+    }
+  }
+  throw_error(StatusCode::kDataLoss, "the servers' files in {:?} lack the model, and no checkpoint is intact: {}",
+              options_.run_directory.native(), reason);
 }
 
 bool RunStart::remove_crashed_servers(const StatusResponse& status) const {
@@ -276,16 +384,19 @@ bool RunStart::remove_crashed_servers(const StatusResponse& status) const {
 void RunStart::wait_for_model() {
   StatusResponse status;
   Status result = wait_until_serving(status);
+  bool are_saves_usable = true;
   if (!directory_status_.is_ok()) {
     result = directory_status_;
+    are_saves_usable = false;
+  } else if (!result.is_ok() && is_checkpoint_newer(options_.run_directory, status)) {
+    result.message = "they are older than the latest checkpoint";
+    are_saves_usable = false;
   } else if (!result.is_ok() && options_.accepts_data_loss && remove_crashed_servers(status)) {
     result = wait_until_serving(status = {});
   }
   if (!result.is_ok()) {
-    const std::string location = choose_checkpoint(result.message);
-    if (!location.empty())
-      write_warning("rolling back to {:?}, because the servers' files lack the model: {}", location, result.message);
-    request_restore(cluster_, {.location = location, .server_count = cluster_.server_count, .assumes_stopped = true});
+    check_rollback(result.message, are_saves_usable && !options_.accepts_data_loss);
+    replace_model(result.message);
     throw_if_error(wait_until_serving(status));
   }
   record_ = {status.map.cluster_id, record_.start_count + 1};

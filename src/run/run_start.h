@@ -13,6 +13,10 @@ namespace chainps {
 /// Each attempt has a new etcd, because its hosts may differ.
 void save_catalog(const RunOptions& options, const ClusterFile& cluster, std::string& saved_record);
 
+/// Keeps other jobs out of the run directory, even after rank 0 has ended. Call it once rank 0 has configured the
+/// cluster.
+[[nodiscard]] FileDescriptor lock_run_for_task(const RunOptions& options);
+
 /// What rank 0 does to start an attempt. The methods block and throw Error. Call them in this order.
 class RunStart {
  public:
@@ -38,10 +42,13 @@ class RunStart {
   uint64_t check_tasks() const;  // NOLINT(modernize-use-nodiscard)
   /// Returns kDataLoss once it is known that the servers lack the model.
   [[nodiscard]] Status check_model(const StatusResponse& status) const;
+  /// Invariant: kDataLoss permits a rollback, so it is the servers' statement about their files. Any other stall throws
+  /// kTimeout.
   [[nodiscard]] Status wait_until_serving(StatusResponse& status) const;
-  /// Returns the checkpoint that replaces a lost model, or an empty string if no worker has used that. Throws kDataLoss
-  /// with `reason` unless the run may continue from it.
-  [[nodiscard]] std::string choose_checkpoint(const std::string& reason) const;
+  /// Throws kDataLoss with `reason` unless the run may replace a lost model.
+  void check_rollback(const std::string& reason, bool may_accept_data_loss) const;
+  /// Restores the newest checkpoint that verifies, or an empty model if no worker has started yet.
+  void replace_model(const std::string& reason) const;
   /// Returns false if no server of the map has crashed.
   [[nodiscard]] bool remove_crashed_servers(const StatusResponse& status) const;
   void write_record() const;

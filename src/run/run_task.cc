@@ -86,6 +86,7 @@ class RunTask {
     std::ignore = find_etcd_executable();
     if (options_.rank == 0) start_.emplace(options_, board_, [this] { pause_start(); });
     advance_start(StartStage::kConfigured, [this] { plan_ = start_->configure_cluster(); });
+    task_lock_ = lock_run_for_task(options_);
     nodes_.start_managers(plan_);
     advance_start(StartStage::kCatalogStored, [this] { start_->store_catalog(); });
     nodes_.start_servers(plan_);
@@ -116,10 +117,14 @@ class RunTask {
   /// After a signal it waits for the other tasks only until `signal_timeout` has passed. A run directory that fails
   /// must not prevent the saves.
   void pass_barrier(TaskPhase phase, Duration signal_timeout) try {
-    board_.update_record([&](TaskRecord& record) {
-      record.phase = phase;
-      record.start_error = start_message_;
-    });
+    try {
+      board_.update_record([&](TaskRecord& record) {
+        record.phase = phase;
+        record.start_error = start_message_;
+      });
+    } catch (const Error& error) {
+      write_warning("cannot inform the other tasks yet: {}", error.what());
+    }
     for (;; sleep_between_polls()) {
       board_.read_records(phase);
       const std::optional<Duration> elapsed = measure_time_since_signal();
@@ -142,6 +147,15 @@ class RunTask {
     return make_status(error.get_code(), "the final checkpoint has failed: {}", error.what());
   }
 
+  /// Returns false if the run directory refuses the write.
+  bool try_save_catalog() try {
+    if (cluster_ && nodes_.has_managers()) save_catalog(options_, *cluster_, saved_catalog_);
+    return true;
+  } catch (const std::exception& error) {
+    write_warning("cannot save the list of checkpoints: {}", error.what());
+    return false;
+  }
+
   Status check_stop() const try {
     for (uint32_t rank = 0; rank < options_.task_count; ++rank) {
       if (board_.is_dead(rank) && board_.find_record(rank)->phase == TaskPhase::kRunning)
@@ -157,11 +171,11 @@ class RunTask {
     pass_barrier(TaskPhase::kWorkerEnded, get_worker_timeout());
     const Status status = cluster_ && !measure_time_since_signal() ? take_final_checkpoint() : Status{};
     pass_barrier(TaskPhase::kReleased, get_worker_timeout());
-    if (catalog_thread_.joinable()) {
-      catalog_thread_ = {};
-      if (!signal_time_) save_catalog(options_, *cluster_, saved_catalog_);
-    }
-    nodes_.stop_servers();
+    nodes_.request_server_stops();
+    catalog_thread_ = {};
+    const bool is_catalog_saved = try_save_catalog();
+    nodes_.wait_for_servers();
+    if (!is_catalog_saved) try_save_catalog();  // The servers have waited for free space.
     pass_barrier(TaskPhase::kSaved, options_.grace_period);
     nodes_.stop_managers();
     return status.is_ok() ? check_stop() : status;
@@ -169,6 +183,7 @@ class RunTask {
 
   const RunOptions& options_;
   const std::function<bool()>& is_signalled_;
+  FileDescriptor task_lock_;
   HostNodes nodes_;
   TaskBoard board_;
   std::optional<RunStart> start_;  // In rank 0.

@@ -16,7 +16,12 @@ TaskBoard::TaskBoard(std::filesystem::path directory, uint32_t rank, uint32_t ta
                 get_path(rank).native());
   }
   heartbeat_thread_ = start_polling_thread(
-      "write to the run directory", [this](const std::stop_token&) { update_record([](TaskRecord&) {}); }, 1s);
+      "write to the run directory",
+      [this](const std::stop_token&) {
+        update_record([](TaskRecord&) {});
+        ++written_heartbeat_count_;
+      },
+      1s);
 }
 
 std::filesystem::path TaskBoard::get_path(uint32_t rank) const { return directory_ / std::to_string(rank); }
@@ -29,6 +34,7 @@ void TaskBoard::update_record(const std::function<void(TaskRecord&)>& edit) {
 }
 
 void TaskBoard::read_listed_records(const std::function<bool(uint32_t rank)>& is_selected) {
+  const uint64_t heartbeat_count = written_heartbeat_count_;
   // NFS caches that a name is missing, but revalidates a directory that is listed.
   std::set<std::filesystem::path> paths(std::filesystem::directory_iterator(directory_), {});
   for (uint32_t rank = 0; rank < task_count_; ++rank) {
@@ -41,11 +47,11 @@ void TaskBoard::read_listed_records(const std::function<bool(uint32_t rank)>& is
     }
     TaskRecord record;
     throw_if_error(decode_record(get_path(rank).native(), {}, content, record));
-    const TimePoint now = TimePoint::clock::now();
     const auto [position, is_new] = observations_.try_emplace(rank);
     Observation& observation = position->second;
-    if (is_new || record.heartbeat_count != observation.record.heartbeat_count) observation.change_time = now;
-    observation.read_time = now;
+    observation.count_at_read = heartbeat_count;
+    if (is_new || record.heartbeat_count != observation.record.heartbeat_count)
+      observation.count_at_change = heartbeat_count;
     observation.record = std::move(record);
   }
 }
@@ -69,12 +75,13 @@ const TaskRecord* TaskBoard::find_record(uint32_t rank) const {
 bool TaskBoard::is_dead(uint32_t rank) const {
   const auto position = observations_.find(rank);
   if (position == observations_.end() || position->second.record.phase == TaskPhase::kSaved) return false;
-  return position->second.read_time - position->second.change_time >= kTaskTimeout;
+  return position->second.count_at_read - position->second.count_at_change >= kMaxMissedHeartbeatCount;
 }
 
 bool TaskBoard::have_all_reached(TaskPhase phase) const {
-  return std::ranges::all_of(
-      observations_, [&](const auto& entry) { return entry.second.record.phase >= phase || is_dead(entry.first); });
+  return std::ranges::all_of(observations_, [&](const auto& entry) {
+    return entry.first == rank_ || entry.second.record.phase >= phase || is_dead(entry.first);
+  });
 }
 
 }  // namespace chainps

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -35,7 +36,7 @@ struct RunPlan {
   /// The lowest rank on each host. Manager or server N runs in the task at index N modulo the size.
   std::vector<uint32_t> host_ranks;
   uint32_t server_count = 0;
-  uint64_t disk_limit_bytes = 0;  // Of each server.
+  std::vector<uint64_t> disk_limits;  // In bytes, of each server.
 };
 
 struct TaskRecord {
@@ -54,11 +55,14 @@ struct TaskRecord {
 /// a task that is wrongly taken for dead only makes the others stop early.
 class TaskBoard {
  public:
-  static constexpr Duration kTaskTimeout = 30s;
+  /// Another task's silence is measured in the heartbeats that this one has written. A suspension of the job, or a full
+  /// file system, therefore makes no task look dead.
+  static constexpr uint64_t kMaxMissedHeartbeatCount = 30;
 
   /// Publishes `record`, and a heartbeat every second. Throws kConflict if an earlier task had this directory and rank.
   TaskBoard(std::filesystem::path directory, uint32_t rank, uint32_t task_count, TaskRecord record);
 
+  /// If the write throws, the next heartbeat repeats it.
   void update_record(const std::function<void(TaskRecord&)>& edit);
 
   /// Reads the records that have appeared, except those of the tasks that have reached `final_phase`.
@@ -69,16 +73,17 @@ class TaskBoard {
   // As of the last read:
   /// Returns null unless the task has registered.
   [[nodiscard]] const TaskRecord* find_record(uint32_t rank) const;
-  /// Whether its record has not changed for kTaskTimeout, although it has not finished.
+  /// Whether its record has not changed for kMaxMissedHeartbeatCount, although it has not finished.
   [[nodiscard]] bool is_dead(uint32_t rank) const;
-  /// Whether every registered task has reached `phase` or is dead.
+  /// Whether every other registered task has reached `phase` or is dead.
   [[nodiscard]] bool have_all_reached(TaskPhase phase) const;
 
  private:
   struct Observation {
     TaskRecord record;
-    TimePoint change_time;
-    TimePoint read_time;
+    // Values of `written_heartbeat_count_`.
+    uint64_t count_at_change = 0;
+    uint64_t count_at_read = 0;
   };
 
   [[nodiscard]] std::filesystem::path get_path(uint32_t rank) const;
@@ -90,6 +95,7 @@ class TaskBoard {
   std::map<uint32_t, Observation> observations_;
   std::mutex mutex_;  // Protects `record_`, and orders its writes.
   TaskRecord record_;
+  std::atomic<uint64_t> written_heartbeat_count_ = 0;
   std::jthread heartbeat_thread_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/arithmetic.h"
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/hash.h"
@@ -19,6 +20,8 @@ namespace fs = std::filesystem;
 
 /// Of a file system that states no size, such as a ramfs. No sum or product with it overflows.
 constexpr uint64_t kUnlimitedDiskBytes = uint64_t{1} << 60;
+/// The last block of a snapshot, its sessions, and its part of the map and the stop marker.
+constexpr uint64_t kFileOverheadBytes = 8 * kKiB;
 
 /// Returns the device of `path`, or of the directory in which it would be created.
 dev_t read_device(fs::path path) {
@@ -71,6 +74,7 @@ uint64_t read_file_bytes_on(dev_t device, const fs::path& path) {
 /// A server that has not joined a cluster yet has the id 0, and counts the files of any.
 uint64_t count_data_file_bytes(const fs::path& directory, ClusterId cluster, dev_t device) {
   return sum_entry_bytes(directory, [&](const fs::path& path) {
+    if (path.filename() == ReserveFile::kName) return read_file_bytes_on(device, path);
     const auto name = DataFileName::parse_text(path.filename().string());
     return name && (name->cluster == cluster || cluster == ClusterId{}) ? read_file_bytes_on(device, path) : 0;
   });
@@ -107,7 +111,8 @@ uint32_t count_file_system_servers(const ClusterMap& map, const ServerInfo& serv
 
 DiskDemand measure_disk_demand(const ServerNode& node, const ServerInfo& server) {
   const ClusterMap& map = node.get_map();
-  DiskDemand demand{.server_count = count_file_system_servers(map, server)};
+  DiskDemand demand{.server_count = count_file_system_servers(map, server),
+                    .admits_workers = node.has_admitted_worker()};
   if (map.durability == Durability::kDisk) return demand;
   for (const RangeConfig& range : map.ranges) {
     const Replica* replica = node.get_replicas().find_replica(range.id);
@@ -115,10 +120,18 @@ DiskDemand measure_disk_demand(const ServerNode& node, const ServerInfo& server)
     demand.unsaved_bytes += replica->get_joiner_log().get_segment_count() * Buffer::kBlockBytes;
     // DiskBudget leaves space for the snapshots of a synced epoch.
     const RangeLog* log = replica->get_log();
-    if (log != nullptr && log->get_persistence() == nullptr && !map.has_inherited_replica(server.id, range))
-      demand.unsaved_bytes += count_live_bytes(*log);
+    if (log == nullptr || log->get_persistence() != nullptr || map.has_inherited_replica(server.id, range)) continue;
+    demand.unsaved_bytes += count_live_bytes(*log) + kFileOverheadBytes;
+    demand.has_unsaved_replica = true;
   }
   return demand;
+}
+
+void DiskDemand::add_thread(const DiskDemand& thread) {
+  server_count = std::max(server_count, thread.server_count);
+  unsaved_bytes += thread.unsaved_bytes;
+  has_unsaved_replica = has_unsaved_replica || thread.has_unsaved_replica;
+  admits_workers = admits_workers || thread.admits_workers;
 }
 
 Capacity::Capacity(const CapacityOptions& options, const ClusterFile& cluster, const DataDirectoryLock& directory,
@@ -127,7 +140,9 @@ Capacity::Capacity(const CapacityOptions& options, const ClusterFile& cluster, c
       durability_(cluster.durability),
       memory_(memory),
       directory_(directory),
-      reservation_(read_device(directory.get_options().path)),
+      reserve_file_(directory.get_directory()),
+      reservation_(read_device(directory.get_options().path),
+                   std::bind_front(&ReserveFile::release_bytes, &reserve_file_)),
       disk_to_memory_ratio_(compute_disk_to_memory_ratio(cluster, reservation_.get_device())),
       inherited_bytes_(count_data_file_bytes(directory.get_options().path, directory.get_configuration().map.cluster_id,
                                              reservation_.get_device())),
@@ -153,13 +168,45 @@ uint64_t Capacity::get_file_system_id() const {
   return hash_string(read_file("/proc/sys/kernel/random/boot_id")) ^ mix_bits(reservation_.get_device());
 }
 
-void Capacity::update_limits(const DiskDemand& demand) {
-  if (!options_.saves_replicas) return;
-  // Rows are hashed evenly, so the other servers of the file system need about as much.
-  reservation_.set_byte_count(demand.unsaved_bytes * demand.server_count);
+uint64_t Capacity::update_limits(const DiskDemand& demand) {
+  if (!options_.saves_replicas) return 0;
   max_server_count_ = std::max(max_server_count_, demand.server_count);
-  available_bytes_ = std::max(available_bytes_, read_available_bytes(directory_));
+  const uint64_t missing_bytes = durability_ == Durability::kMemory ? hold_space(demand) : 0;
+  const uint64_t held_bytes = reserve_file_.get_byte_count();
+  // Rows are hashed evenly, so the other servers of the file system need about as much.
+  save_bytes_ = demand.unsaved_bytes * demand.server_count;
+  reservation_.set_byte_count(subtract_or_zero(demand.unsaved_bytes, held_bytes) * demand.server_count);
+  available_bytes_ = std::max(available_bytes_, read_available_bytes(directory_) + held_bytes);
   apply_disk_limit();
+  if (!std::exchange(lacks_space_, missing_bytes > 0) && missing_bytes > 0)
+    write_error("{:?} lacks {} bytes for the save of a stop", directory_.get_options().path, missing_bytes);
+  return missing_bytes;
+}
+
+uint64_t Capacity::hold_space(const DiskDemand& demand) {
+  if (is_saving_) return 0;
+  const uint64_t held_bytes = reserve_file_.get_byte_count();
+  // The headroom covers the frames' headers and the pending pushes, and spares most polls a change of the file.
+  const uint64_t headroom_bytes = demand.unsaved_bytes / 32 + 256 * kKiB;
+  const uint64_t required_bytes =
+      demand.has_unsaved_replica ? demand.unsaved_bytes + headroom_bytes : demand.unsaved_bytes;
+  const uint64_t free_bytes = read_available_bytes(directory_);
+  // etcd may share the disk, and exits when that is full.
+  const uint64_t margin_bytes = std::min<uint64_t>(256 * kMiB, available_bytes_ / 20);
+  const uint64_t usable_bytes = held_bytes + subtract_or_zero(free_bytes, margin_bytes) / demand.server_count;
+  const uint64_t missing_bytes = subtract_or_zero(demand.unsaved_bytes, held_bytes + free_bytes / demand.server_count);
+  if (held_bytes < required_bytes || held_bytes > required_bytes + 2 * headroom_bytes)
+    reserve_file_.resize_file(std::min(required_bytes + headroom_bytes, usable_bytes));
+  // A row takes at least as much memory as disk space. DiskBudget makes the pushes to synced replicas wait instead.
+  const uint64_t growth_limit_bytes = memory_.get_allocated_bytes() + subtract_or_zero(usable_bytes, required_bytes);
+  memory_.set_growth_limit_bytes(demand.has_unsaved_replica && demand.admits_workers ? growth_limit_bytes : SIZE_MAX);
+  return missing_bytes;
+}
+
+void Capacity::release_space() {
+  if (is_saving_.exchange(true)) return;
+  reservation_.set_byte_count(save_bytes_);
+  reserve_file_.release_space();
 }
 
 uint64_t Capacity::get_disk_limit_bytes() const {

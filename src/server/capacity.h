@@ -5,6 +5,7 @@
 #include "os/space_reservation.h"
 #include "server/capacity_options.h"
 #include "server/data_directory_lock.h"
+#include "server/reserve_file.h"
 
 namespace chainps {
 
@@ -12,6 +13,10 @@ namespace chainps {
 struct DiskDemand {
   uint32_t server_count = 1;   // See count_file_system_servers().
   uint64_t unsaved_bytes = 0;  // What the thread would write at a stop, beyond the files that this replaces.
+  bool has_unsaved_replica = false;
+  bool admits_workers = false;  // Otherwise only a restore creates rows, which frees the replaced files at its end.
+
+  void add_thread(const DiskDemand& thread);
 };
 
 /// Returns the number of data directories on the file system of `server`, with its own. Those of absent servers count,
@@ -26,7 +31,10 @@ DiskDemand measure_disk_demand(const ServerNode& node, const ServerInfo& server)
 /// Invariant: a server holds only what it can save, whatever made it take a replica. Every push, copy and restore
 /// already respects the memory limit, so that limit is lowered to a fraction of the disk limit, and the managers need
 /// not know about disks. The rest of the disk is for the margin of copies, joiner logs, synced entries, the snapshot
-/// that replaces another, and periodic checkpoints. Checkpoints and pushes leave get_reservation() unused.
+/// that replaces another, and periodic checkpoints.
+///
+/// Invariant: no other file takes the space of the save, and no new row is admitted without it. A ReserveFile holds
+/// that space. Where it cannot, checkpoints and pushes leave get_reservation() unused.
 ///
 /// The default disk limit counts the cluster's files as available, so that a restart does not lower it. It does not
 /// fall when the disk fills, which would stop repairs, but it rises when space is freed.
@@ -40,17 +48,28 @@ class Capacity {
   [[nodiscard]] uint64_t get_file_system_id() const;
   [[nodiscard]] const SpaceReservation& get_reservation() const { return reservation_; }
 
-  /// Call it periodically, with the sum of all threads. It may block on the disk.
-  void update_limits(const DiskDemand& demand);
+  /// The space of the saves of all servers on the file system, whether or not it is held.
+  [[nodiscard]] uint64_t get_save_bytes() const { return save_bytes_; }
+
+  /// Call it periodically, with the sum of all threads. It may block on the disk. Returns the bytes that the disk lacks
+  /// for the save.
+  uint64_t update_limits(const DiskDemand& demand);
+  /// Call it from any thread, before the first write of the save.
+  void release_space();
 
  private:
   [[nodiscard]] uint64_t get_disk_limit_bytes() const;
   void apply_disk_limit();
+  uint64_t hold_space(const DiskDemand& demand);
 
   CapacityOptions options_;
   Durability durability_;
   MemorySource& memory_;
   const DataDirectoryLock& directory_;
+  ReserveFile reserve_file_;
+  std::atomic<uint64_t> save_bytes_ = 0;
+  std::atomic<bool> is_saving_ = false;
+  bool lacks_space_ = false;
   SpaceReservation reservation_;
   double disk_to_memory_ratio_;
   uint64_t inherited_bytes_;  // Of the files in the server's own directory.

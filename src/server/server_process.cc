@@ -196,31 +196,39 @@ class ServerProcess::State {
   [[nodiscard]] bool saves_replicas() const { return successor_options_.capacity.saves_replicas; }
 
   bool advance_early_save() {
-    bool is_current = true;
-    for (ServerThread& thread : threads_)
-      thread.run_task([&] { is_current = thread.node.advance_early_save() && is_current; });
-    return is_current;
+    capacity_->release_space();
+    EarlySaveProgress total;
+    for (ServerThread& thread : threads_) {
+      thread.run_task([&] {
+        const EarlySaveProgress progress = thread.node.advance_early_save(early_save_rank_);
+        total = {std::min(total.unfinished_rank, progress.unfinished_rank), total.is_current && progress.is_current};
+      });
+    }
+    early_save_rank_ = std::min(total.unfinished_rank, early_save_rank_ + 1);
+    return total.is_current;
   }
 
   StopProgress advance_stop() {
     StopProgress progress;
-    StopMarker marker;
-    bool are_files_durable = prepare_save();
+    SaveProgress save;
+    // The threads store their maps at once. To free all the space could take long, so it waits until the roles have
+    // ended.
+    capacity_->get_reservation().release_held_bytes(kMiB);
+    save.may_write_marker = prepare_save();
+    capacity_->release_space();
     for (ServerThread& thread : threads_) {
       thread.run_task([&] {
-        OrderlyStop& stop = thread.node.begin_stop();
-        if (are_files_durable) stop.permit_replacements();
-        are_files_durable = are_files_durable && stop.are_files_durable();
-        if (are_files_durable) stop.add_files(marker);
+        const OrderlyStop& stop = thread.node.begin_stop();
+        stop.add_progress(save);
         progress.holds_data = progress.holds_data || stop.holds_data();
         progress.has_write_error = progress.has_write_error || !stop.build_notice().write_error.empty();
         progress.map_version = std::max(progress.map_version, thread.node.get_map().version);
       });
     }
-    if (!are_files_durable) return progress;
+    for (ServerThread& thread : threads_) thread.run_task([&] { thread.node.begin_stop().permit_writes(save); });
     threads_.front().run_task([&] {
       OrderlyStop& stop = threads_.front().node.begin_stop();
-      stop.write_marker(marker);
+      stop.write_marker(save);
       progress.is_stopped = stop.build_notice().phase == StopPhase::kStopped;
     });
     return progress;
@@ -263,11 +271,11 @@ class ServerProcess::State {
     for (ServerThread& thread : threads_) {
       thread.run_task([&] {
         former_replicas.add_thread(thread.node, id_);
-        const DiskDemand demand = measure_disk_demand(thread.node, info_);
-        total = {std::max(total.server_count, demand.server_count), total.unsaved_bytes + demand.unsaved_bytes};
+        total.add_thread(measure_disk_demand(thread.node, info_));
       });
     }
-    capacity_->update_limits(total);
+    const uint64_t missing_bytes = capacity_->update_limits(total);
+    threads_.front().run_task([&] { threads_.front().node.set_missing_save_bytes(missing_bytes); });
     // The managers may need a moment to let a server that has just returned catch up.
     constexpr int kMinBlockedPollCount = 3;
     blocked_poll_count_ = former_replicas.needs_restart(memory_.get_usage()) ? blocked_poll_count_ + 1 : 0;
@@ -321,7 +329,7 @@ class ServerProcess::State {
       }
       discard_counters_[sample.heartbeat.thread_index].convert_sample(sample);
     }
-    return format_server_metrics(samples, capacity_->get_reservation().get_byte_count());
+    return format_server_metrics(samples, capacity_->get_save_bytes());
   }
 
   std::mutex metrics_mutex_;
@@ -332,6 +340,7 @@ class ServerProcess::State {
   std::atomic<bool> is_replaced_ = false;
   std::atomic<bool> needs_restart_ = false;  // See FormerReplicas.
   int blocked_poll_count_ = 0;               // Only for `capacity_thread_`.
+  uint32_t early_save_rank_ = 0;
   std::optional<ShareWorker> share_worker_;
   PagePool memory_;
   std::optional<DataDirectoryLock> directory_;

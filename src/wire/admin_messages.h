@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -29,7 +30,11 @@ struct ServerStatus {
   std::string stop_error;
   std::string fault;  // Not empty if its configuration or its disk keeps it from taking part.
   RepairTraffic repair_traffic;
-  OwnerNumber stored_owner = 0;  // The highest that it would return to a wiped etcd.
+  OwnerNumber stored_owner = 0;     // The highest that it would return to a wiped etcd.
+  uint64_t missing_save_bytes = 0;  // What its disk lacks for the save of a stop.
+  Duration disk_delay{};            // See ServerHeartbeat. The longest of its threads.
+
+  static constexpr std::array kEarlierFieldCounts = {12, 12, 12, 12};
 };
 
 /// A range that cannot serve requests, or makes no progress on them.
@@ -106,7 +111,9 @@ struct StatusResponse {
   uint32_t min_client_version = 0;  // The oldest protocol version of a reachable server's client. 0 without clients.
 
   /// What operators are told. Tools that wait for replicas use `is_healthy`, since a full cluster starts and stops too.
-  [[nodiscard]] bool is_fully_operational() const { return is_healthy && full_servers.empty(); }
+  [[nodiscard]] bool is_fully_operational() const {
+    return is_healthy && full_servers.empty() && std::ranges::none_of(servers, &ServerStatus::missing_save_bytes);
+  }
   [[nodiscard]] std::vector<ServerInfo> list_reachable_servers() const {
     std::vector<ServerInfo> result;
     for (const ServerStatus& server : servers) {

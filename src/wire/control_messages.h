@@ -141,6 +141,10 @@ struct LogPosition {
 
 /// The replica that the crashed server `writer` left in the reporter's data directory.
 struct StoredReplicaReport {
+  /// The position of files without a complete snapshot, whose logs are intact. It is all that is reported of a writer
+  /// that has stopped with memory durability.
+  static constexpr LogPosition kNoSnapshot{kFirstEpoch, kNoLogIndex};
+
   RangeId range{};
   ServerId writer{};
   std::optional<LogPosition> position;  // nullopt if the files are missing or unreadable.
@@ -227,6 +231,9 @@ struct ServerHeartbeat {
   /// It counts as received this much later: after the longer interval of a large cluster, or before a stuck thread.
   Duration time_offset{};
   uint32_t min_client_version = 0;  // The oldest protocol version of the thread's clients. 0 without clients.
+  uint64_t missing_save_bytes = 0;  // What the disk lacks for the save of a stop. Only thread 0 reports it.
+
+  static constexpr std::array kEarlierFieldCounts = {32, 32, 32, 32};
 };
 
 /// From a manager to a spare or a joiner: the `allocated_bytes` that it should prepare for. 0 withdraws the hint.

@@ -24,6 +24,8 @@ class OutputFile {
   /// For a file that is soon read and removed: it stays in the page cache, and sync_bytes() then only makes it
   /// readable, on other machines too. Call it before the first append.
   virtual void make_volatile() {}
+  /// The later appends take over `byte_count` of the space that is held for the save of a stop.
+  virtual void take_reserved_space(uint64_t /*byte_count*/) {}
   /// Queues `bytes`, and may keep a reference. The caller must not modify them afterwards.
   virtual void append_bytes(Buffer bytes) = 0;
   /// Calls back once the file's name and all bytes appended so far survive a power loss. After a failed write or

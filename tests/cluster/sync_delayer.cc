@@ -1,6 +1,7 @@
 // An LD_PRELOAD library that delays each fsync and fdatasync by 30 ms, or by CHAINPS_SYNC_DELAY_MS, and each read-only
 // open of a checkpoint's range file by CHAINPS_OPEN_DELAY_MS. A process's first CHAINPS_MISSING_OPEN_COUNT such opens
-// fail with ENOENT.
+// fail with ENOENT. Once it has written CHAINPS_WRITE_LIMIT_BYTES in blocks of 16 KiB or more, each further such write
+// blocks until SIGKILL.
 #include <linux/fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -37,5 +38,13 @@ extern "C" int open(const char* path, int flags, unsigned mode) {
     }
   }
   return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, flags, mode));
+}
+extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t byte_count, off_t offset) {
+  static std::atomic<size_t> written_bytes = 0;
+  const size_t limit_bytes = read_setting("CHAINPS_WRITE_LIMIT_BYTES", 0);
+  if (limit_bytes > 0 && byte_count >= 16384 && written_bytes.fetch_add(byte_count) + byte_count > limit_bytes) {
+    while (true) pause();
+  }
+  return syscall(SYS_pwrite64, descriptor, bytes, byte_count, offset);
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import os
 import re
 import signal
 import time
@@ -51,6 +52,14 @@ def configure_shared_disk(cluster, disk_mib, has_periodic_checkpoints=False):
 def resize_disks(cluster, names, disk_mib):
     for name in names:
         cluster.hosts[name].run_command("mount", "-o", f"remount,size={disk_mib}M", cluster.get_data_directory(name))
+
+
+def take_reserved_space(cluster, name):
+    """Afterwards the server holds no space for its save, as on a file system that only pretends to preallocate."""
+    with cluster.hosts[name].enter_namespaces():
+        path = cluster.get_data_directory(name) / "save.reserve"
+        wait_until(lambda: path.exists() and path.stat().st_size >= IDS.size * DIM * 4 // 2)
+        os.truncate(path, 0)
 
 
 def add_server_arguments(cluster, *arguments):
@@ -378,6 +387,7 @@ def test_no_save_is_refused_with_disk_durability(namespace_cluster):
 def test_server_whose_disk_has_filled_hands_over_its_replicas(namespace_cluster, stop_signal):
     cluster = namespace_cluster
     start_on_disks(cluster, disk_mib=100)
+    take_reserved_space(cluster, cluster.servers[0])
     resize_disks(cluster, cluster.servers[:1], 4)
     stop_servers(cluster, stop_signal, cluster.servers[:1])
     wait_for_repair(cluster, cluster.servers[:1])
@@ -391,6 +401,7 @@ def test_server_whose_disk_has_filled_exits_beside_a_stopped_one(namespace_clust
     name = cluster.servers[1]
     if not is_simultaneous:
         stop_servers(cluster, signal.SIGINT, cluster.servers[:1])
+    take_reserved_space(cluster, name)
     cluster.hosts[name].run_command("sh", "-c", f"cat /dev/zero > {cluster.get_data_directory(name)}/filler || true")
     stop_servers(cluster, signal.SIGINT, cluster.servers[:2] if is_simultaneous else [name], timeout_s=30)
     check_rows(cluster)

@@ -97,4 +97,4 @@ def test_default_durability_writes_no_data(cluster):
     cluster.start()
     cluster.run_bench(duration_s=1)
     sizes = {(path.name, path.stat().st_size) for path in cluster.data_directory.glob("servers/*/*")}
-    assert {(name, size) for name, size in sizes if size > 0} == {("disk-id", 17)}
+    assert {(name, size) for name, size in sizes if size > 0 and name != "save.reserve"} == {("disk-id", 17)}

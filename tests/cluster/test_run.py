@@ -122,7 +122,7 @@ def test_job_continues_from_the_saves_after_a_crash_of_one_host_during_the_stop(
     job.wait_until_healthy()
     kill_processes([job.tasks[0].pid])  # It has two of the three servers, and two managers.
     job.tasks[1].terminate()
-    wait_until(lambda: list(job.run_directory.glob("servers/server-1/*.stopped")))
+    wait_until(lambda: re.search(r"(?m) stopped$", (job.run_directory / "attempts/1/server-1.log").read_text()))
     kill_processes(list_pids(job.directory))
     job.train([1, 2, 3], "--accept-data-loss")
     assert [job.list_lost_step_counts(rank) for rank in range(2)] == [[0], [0]]

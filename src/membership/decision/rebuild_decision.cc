@@ -65,16 +65,16 @@ bool has_quorum(const std::vector<Copy>& copies) {
   return has_state(copies, CopyState::kCurrent) || (!may_copy_return(copies) && erased_disks.size() <= 1);
 }
 
-/// Whether the crashed or stopped `server`, whose files no process has, has restarted according to `is_sufficient`.
-bool has_returned_empty(const ClusterMap& map, const ServerInfo& server,
-                        bool (RestartEvidence::*is_sufficient)() const) {
+/// Whether the crashed or stopped `server`, whose files no process has, has restarted according to `kIsSufficient`.
+template <bool (RestartEvidence::*kIsSufficient)() const>
+bool has_returned_empty(const ClusterMap& map, const ServerInfo& server) {
   return std::ranges::any_of(map.servers, [&](const ServerRecord& successor) {
     // Otherwise two servers have merely exchanged their addresses.
     const auto is_other_predecessor = [&](const ServerRecord& other) {
       return classify_restart(successor.info, other.info).has_same_directory &&
              !classify_restart(other.info, server).may_be_restart();
     };
-    return successor.is_available() && std::invoke(is_sufficient, classify_restart(successor.info, server)) &&
+    return successor.is_available() && (classify_restart(successor.info, server).*kIsSufficient)() &&
            std::ranges::none_of(map.servers, is_other_predecessor);
   });
 }
@@ -210,6 +210,7 @@ class RebuildPlanner {
     Copy replica =
         find_copy(former_member.server, former_member.server, range_.has_synced_participant(former_member.server));
     replica.position = {former_member.eviction_epoch - 1, kMaxLogIndex};
+    if (has_stopped_without_snapshot(replica.writer)) return {replica.writer, CopyState::kGone};
     if (replica.state != CopyState::kInFiles) return replica;
     const auto report = stored_replicas_.file_positions.find({range_.id, replica.writer, replica.holder});
     if (report == stored_replicas_.file_positions.end())
@@ -218,6 +219,20 @@ class RebuildPlanner {
     if (!position) return {replica.writer, CopyState::kGone};
     replica.position = {position->epoch != kNoEpoch ? position->epoch : replica.position.epoch, position->last_index};
     return replica;
+  }
+
+  /// Whether the save of `writer` has ended before its replica of the range. It has then logged no synced entry.
+  [[nodiscard]] bool has_stopped_without_snapshot(ServerId writer) const {
+    if (is_durable() || !map_.is_stopped(writer)) return false;
+    const auto& positions = stored_replicas_.file_positions;
+    for (auto report = positions.lower_bound({range_.id, writer});
+         report != positions.end() && report->first.range == range_.id && report->first.writer == writer; ++report) {
+      const ServerRecord* holder = map_.find_server(report->first.holder);
+      if (holder != nullptr && contains_value(holder->info.stopped_predecessors, writer) &&
+          report->second == StoredReplicaReport::kNoSnapshot)
+        return true;
+    }
+    return false;
   }
 
   /// Whether readable files reach the index in the map. A manager that records a stop has heard the server until then.
@@ -237,7 +252,8 @@ class RebuildPlanner {
   /// A member's log of a synced epoch ends where its snapshot takes over, so it counts only together with that.
   [[nodiscard]] Copy find_member_log(ServerId member) const {
     const FormerMember* former_member = range_.find_former_member(member);
-    if (former_member == nullptr || find_replica(*former_member).state == CopyState::kGone)
+    if (former_member == nullptr ||
+        (find_replica(*former_member).state == CopyState::kGone && !has_stopped_without_snapshot(member)))
       return {member, CopyState::kGone};
     return find_copy(member, std::nullopt, /*is_synced=*/true);
   }
@@ -274,9 +290,9 @@ class RebuildPlanner {
     } else if (map_.is_removed(writer) || !has_left_files) {
       return {writer, CopyState::kGone};
     }
-    if (!has_returned_empty(map_, info, &RestartEvidence::may_be_restart)) return {writer, CopyState::kAbsent};
+    if (!has_returned_empty<&RestartEvidence::may_be_restart>(map_, info)) return {writer, CopyState::kAbsent};
     // A scheduler may give the address of a stopped server to any other.
-    if (map_.is_stopped(writer) && !has_returned_empty(map_, info, &RestartEvidence::is_restart)) {
+    if (map_.is_stopped(writer) && !has_returned_empty<&RestartEvidence::is_restart>(map_, info)) {
       if (!had_disk) return {writer, CopyState::kAbsent};
       if (!has_files_up_to_stop()) return {writer, CopyState::kDisplaced};
     }

@@ -124,6 +124,26 @@ std::set<ServerId> list_silent_servers(const ServerViews& servers, TimePoint now
   return silent_servers;
 }
 
+/// A server counts as heard if a later process on its data directory is. Each restart of a whole cluster at new
+/// addresses adds a set of servers that will never be heard again, which says nothing about the manager's network.
+bool hears_half_of_servers(const ServerViews& servers, Duration timeout, TimePoint now) {
+  size_t available_count = 0;
+  std::vector<const ServerView*> silent_servers;
+  for (const auto& [id, server] : servers) {
+    if (!server.is_available()) continue;
+    ++available_count;
+    if (!server.is_heard_within(timeout, now)) silent_servers.push_back(&server);
+  }
+  if (2 * silent_servers.size() <= available_count) return true;
+  ServerIndex index(servers);
+  std::erase_if(silent_servers, [&](const ServerView* server) {
+    return std::ranges::any_of(index.list_directory_users(server->info), [&](const ServerView* successor) {
+      return successor->info.has_files_of(server->info) && successor->is_heard_within(timeout, now);
+    });
+  });
+  return 2 * silent_servers.size() <= available_count;
+}
+
 void index_ranges(const ClusterMap& map, ServerViews& servers) {
   for (auto& [id, server] : servers) server.range_indexes.clear();
   for (uint32_t index = 0; index < map.ranges.size(); ++index) {
@@ -292,17 +312,12 @@ void FailureDetector::handle_tick(TimePoint now) {
     return !entry.second.state && entry.second.get_silence(now) > kViewRetention;
   });
   update_crash_verdicts(now);
-  size_t available_count = 0;
-  size_t heard_count = 0;
   for (auto& [id, server] : servers_) {
     if (server.get_silence(now) >= failure_timeout_) server.last_silent_time = now;
-    if (!server.is_available()) continue;
-    ++available_count;
-    if (server.is_heard_within(report_lifetime_, now)) ++heard_count;
   }
   // A server without a replica has no neighbour to witness its silence. If most servers are such and lose power, only
   // the managers can evict them.
-  if (2 * heard_count < available_count && !hears_all_members(now)) cut_off_time_ = now;
+  if (!hears_half_of_servers(servers_, report_lifetime_, now) && !hears_all_members(now)) cut_off_time_ = now;
   suspicion_.handle_tick(servers_);
   update_link_health(servers_, failure_timeout_, now);
   plan_surveys(map_, servers_, get_silence_timeout(), now);

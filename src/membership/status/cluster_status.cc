@@ -17,6 +17,7 @@ ServerStatus describe_server(const ServerView& server, Duration failure_timeout,
                       .map_version = heartbeat.map_version,
                       .allocated_bytes = heartbeat.allocated_bytes,
                       .memory_limit_bytes = heartbeat.memory_limit_bytes};
+  if (status.is_reachable) status.missing_save_bytes = heartbeat.missing_save_bytes;
   status.stop_error = server.stop.write_error;
   if (server.stop.phase != StopPhase::kRunning) {
     status.stop_phase = server.stop.phase;
@@ -24,6 +25,7 @@ ServerStatus describe_server(const ServerView& server, Duration failure_timeout,
   }
   for (const ThreadView& thread : server.threads) {
     status.replicas.insert(status.replicas.end(), thread.heartbeat.replicas.begin(), thread.heartbeat.replicas.end());
+    status.disk_delay = std::max(status.disk_delay, thread.heartbeat.disk_delay);
     status.repair_traffic.row_bytes += thread.heartbeat.repair_traffic.row_bytes;
     status.repair_traffic.total_bytes += thread.heartbeat.repair_traffic.total_bytes;
   }

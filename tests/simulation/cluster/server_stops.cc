@@ -8,17 +8,17 @@ void advance_server_stop(Simulation& simulation, SimulatedServer& server, const 
   if (!server.is_alive()) return;
   Scheduler& scheduler = simulation.scheduler;
   Random& random = scheduler.get_random();
-  bool are_files_durable = server.is_running();
+  bool have_all_stopped = server.is_running();
   for (ServerNode& node : server.nodes) {
-    const bool takes_step = server.is_running() && random.draw_boolean(70);
-    if (takes_step && are_files_durable) node.begin_stop().permit_replacements();
-    are_files_durable = takes_step && node.begin_stop().are_files_durable() && are_files_durable;
+    if (server.is_running() && random.draw_boolean(70)) node.begin_stop();
+    have_all_stopped = have_all_stopped && node.is_stopping();
   }
-  if (are_files_durable) {
+  if (have_all_stopped) {
+    SaveProgress progress;
+    for (ServerNode& node : server.nodes) node.begin_stop().add_progress(progress);
+    for (ServerNode& node : server.nodes) node.begin_stop().permit_writes(progress);
     OrderlyStop& stop = server.nodes.front().begin_stop();
-    StopMarker marker;
-    for (ServerNode& node : server.nodes) node.begin_stop().add_files(marker);
-    stop.write_marker(marker);
+    stop.write_marker(progress);
     server.has_stopped = stop.build_notice().phase == StopPhase::kStopped;
   }
   const bool may_exit = server.info.is_durable() || simulation.cluster.get_map().is_stopped(server.info.id) ||
@@ -44,7 +44,7 @@ bool has_stop_marker(const SimulatedServer* server) {
 void begin_early_save(SimulatedServer& server) {
   if (!server.is_running()) return;
   write_trace("early save of {}", server.info.name);
-  for (ServerNode& node : server.nodes) node.advance_early_save();
+  for (ServerNode& node : server.nodes) node.advance_early_save(kSnapshotRankCount);
 }
 
 void begin_server_stop(Simulation& simulation, SimulatedServer& server, const Task& on_exit,

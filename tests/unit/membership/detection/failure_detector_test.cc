@@ -237,6 +237,22 @@ TEST_F(FailureDetectorTest, CutOffManagerEvictsNobody) {
   }
 }
 
+TEST_F(FailureDetectorTest, ServersWhoseSuccessorsAreHeardDoNotMakeTheManagerSeemCutOff) {
+  // After two restarts at new addresses, the map lists two earlier processes for each data directory.
+  unheard = {1, 2, 3, 4, 5, 6, 7};
+  peer_suspects = make_ids({1, 2, 3, 4, 5, 6, 7});
+  Numbers failed;
+  for (int round = 0; round < 40; ++round) {
+    for (const uint64_t directory_index : {0, 1, 2}) {
+      ServerHeartbeat heartbeat{.server = make_server(10 + directory_index)};
+      heartbeat.server.predecessors = make_ids({1 + directory_index, 4 + directory_index});
+      detector.record_heartbeat(heartbeat, ConnectionId{10 + directory_index}, now);
+    }
+    failed.merge(run_for(kHeartbeatInterval));
+  }
+  EXPECT_EQ(failed, unheard);
+}
+
 TEST_F(FailureDetectorTest, PausedManagerWaitsForAFullTimeout) {
   isolate_server(2);
   now += 5s;

@@ -1,0 +1,128 @@
+"""A stop keeps every push although its disks are too slow for three copies, or other files have filled them."""
+
+import signal
+import subprocess
+
+import numpy as np
+import pytest
+from harness import TIMEOUT_S, wait_until
+from test_disk_limit import (
+    DIM,
+    IDS,
+    assign_rows,
+    check_rows,
+    configure_disks,
+    configure_nodes,
+    fill_to_limit,
+    start_and_assign_rows,
+    start_and_create_table,
+    stop_servers,
+    wait_until_settled,
+)
+from test_shared_storage import set_disk_delays
+
+import chainps
+
+MODEL_BYTES = len(IDS) * DIM * 4
+
+
+def count_listed_snapshots(directory):
+    return sum(marker.read_bytes().count(b".snapshot") for marker in directory.glob("*.stopped"))
+
+
+def fill_disk(cluster, name, *dd_arguments):
+    with cluster.hosts[name].enter_namespaces():
+        command = ["dd", "if=/dev/zero", f"of={cluster.get_data_directory(name) / 'filler'}", "bs=1M", *dd_arguments]
+        subprocess.run(command, capture_output=True)
+
+
+def wait_for_reserve_files(cluster, byte_count):
+    for name in cluster.servers:
+        with cluster.hosts[name].enter_namespaces():
+            path = cluster.get_data_directory(name) / "save.reserve"
+            wait_until(lambda path=path: path.exists() and path.stat().st_blocks * 512 >= byte_count)
+
+
+@pytest.mark.parametrize("thread_count", [1, 6])
+def test_sigkill_after_a_third_of_the_saves_loses_no_push(namespace_cluster, monkeypatch, thread_count):
+    cluster = namespace_cluster
+    configure_nodes(cluster, "--checkpoint-interval=0", servers=3, ranges=6, thread_count=thread_count)
+    cluster.start_nodes(*cluster.managers)
+    with monkeypatch.context() as patch:
+        set_disk_delays(patch)
+        patch.setenv("CHAINPS_WRITE_LIMIT_BYTES", str(int(0.4 * MODEL_BYTES)))
+        cluster.start_nodes(*cluster.servers)
+    cluster.wait_until_ready()
+    with chainps.connect(cluster.file) as client:
+        client.create_table("item", DIM)
+    wait_until_settled(cluster)
+    # Without managers no range begins to sync, which would use up the limit or take the place of a marker.
+    with chainps.connect(cluster.file) as client:
+        table = client.get_table("item")
+        cluster.pause_nodes(*cluster.managers)
+        for ids in np.array_split(IDS, 20):
+            table.assign(ids, np.ones((len(ids), DIM), np.float32))
+    cluster.signal_nodes(signal.SIGTERM, *cluster.servers)
+    for name in cluster.servers:
+        wait_until(lambda name=name: count_listed_snapshots(cluster.get_data_directory(name)) == 2)
+    cluster.kill_nodes(*cluster.servers)
+    cluster.resume_nodes(*cluster.managers)
+    cluster.start_nodes(*cluster.servers)
+    check_rows(cluster)
+
+
+def test_another_program_cannot_take_the_space_of_the_save(namespace_cluster):
+    cluster = namespace_cluster
+    configure_disks(cluster, 120, server_count=3)
+    start_and_assign_rows(cluster)
+    wait_for_reserve_files(cluster, MODEL_BYTES)
+    for name in cluster.servers:
+        fill_disk(cluster, name)
+    assign_rows(cluster, value=2)
+    cluster.pause_nodes(*cluster.managers)  # The last two servers would otherwise begin to sync.
+    stop_servers(cluster, signal.SIGINT, cluster.servers)
+    cluster.resume_nodes(*cluster.managers)
+    for name in cluster.servers:
+        cluster.hosts[name].run_command("rm", cluster.get_data_directory(name) / "filler")
+    cluster.start_nodes(*cluster.servers)
+    check_rows(cluster, value=2)
+
+
+def test_model_grows_only_into_the_space_that_other_files_leave(namespace_cluster):
+    cluster = namespace_cluster
+    configure_disks(cluster, 120, server_count=3)
+    start_and_create_table(cluster)
+    for name in cluster.servers:
+        fill_disk(cluster, name, "count=90")
+    # A server measures the free space whenever it enlarges its reserve.
+    for row_count in (1000, 2000):
+        assign_rows(cluster, IDS[:row_count])
+        wait_for_reserve_files(cluster, row_count * DIM * 4)
+    ids = fill_to_limit(cluster)
+    assert 15 << 20 < len(ids) * DIM * 4 < 30 << 20
+    stop_servers(cluster, signal.SIGINT, cluster.servers, timeout_s=TIMEOUT_S)
+    for name in cluster.servers:
+        cluster.hosts[name].run_command("rm", cluster.get_data_directory(name) / "filler")
+    cluster.start_nodes(*cluster.servers)
+    check_rows(cluster, ids)
+
+
+def test_repair_uses_a_full_disk_and_status_reports_the_missing_space(namespace_cluster):
+    cluster = namespace_cluster
+    configure_disks(cluster, 120, server_count=4)
+    start_and_assign_rows(cluster)
+    crashed_name, full_name = cluster.servers[:2]
+    fill_disk(cluster, full_name)
+    cluster.kill_nodes(crashed_name)
+
+    def list_short_servers(status):
+        return [server["name"] for server in status["servers"] if server["missing_save_bytes"]]
+
+    status = cluster.wait_for_status(
+        lambda status: list_short_servers(status) and {len(entry["members"]) for entry in status["ranges"]} == {3}
+    )
+    assert (list_short_servers(status), status["healthy"]) == ([full_name], False)
+    wait_until(lambda: f"{full_name} could not save its replicas" in cluster.run_command("status").stdout)
+    cluster.hosts[full_name].run_command("rm", cluster.get_data_directory(full_name) / "filler")
+    cluster.wait_for_status(lambda status: status["healthy"])
+    check_rows(cluster)
