@@ -7,8 +7,10 @@
 #include <boost/beast/core/detail/base64.hpp>
 #include <boost/beast/http.hpp>
 
+#include "base/bounded_json.h"
 #include "base/error.h"
 #include "etcd/tcp_connect.h"
+#include "net/http_response.h"
 #include "net/openssl_setup.h"
 #include "os/file.h"
 
@@ -82,7 +84,7 @@ std::string get_range_value(const nlohmann::json& response) {
 
 class EtcdConnection::HttpClient {
  public:
-  using Response = http::response<http::string_body>;
+  using Response = HttpMessage;
 
   HttpClient(const ClusterFile& cluster, const std::string& endpoint)
       : endpoint_(endpoint), address_(parse_endpoint(endpoint)) {
@@ -94,10 +96,12 @@ class EtcdConnection::HttpClient {
                                            Duration timeout) {
     try {
       Response response = send_request(method, path, std::move(body), timeout);
-      auto content = nlohmann::json::parse(response.body(), nullptr, /*allow_exceptions=*/false);
+      auto content = try_parse_bounded_json(response.body());
       if (response.result() == http::status::ok && content.is_structured())
         return {std::move(response), std::move(content)};
-      const std::string reason = content.is_object() ? content.value("message", "") : response.body();
+      const std::string reason = content.contains("message") && content["message"].is_string()
+                                     ? content["message"].get<std::string>()
+                                     : response.body();
       throw EtcdRefusal(response.result_int(), fmt::format("etcd at {} answered with HTTP status {}: {:.200}",
                                                            endpoint_, response.result_int(), reason));
     } catch (const boost::system::system_error& error) {
@@ -119,6 +123,7 @@ class EtcdConnection::HttpClient {
  private:
   Response send_request(http::verb method, const std::string& path, std::string body, Duration timeout) {
     constexpr int kHttpVersion = 11;
+    constexpr size_t kMaxResponseBytes = 8 * kMiB;
     http::request<http::string_body> request(method, path, kHttpVersion, std::move(body));
     request.set(http::field::host, address_.to_string());
     request.set(http::field::content_type, "application/json");
@@ -130,14 +135,16 @@ class EtcdConnection::HttpClient {
     const std::vector<SocketAddress> addresses = get_known_addresses(name_);
     tcp_.expires_after(timeout);
     if (!is_open()) open_connection(addresses, timeout);
-    beast::flat_buffer buffer;
+    beast::flat_buffer buffer(kMiB);
     Response response;
     const auto exchange_messages = [&](auto& stream) {
       wait_for(http::async_write(stream, request, asio::use_future));
-      wait_for(http::async_read(stream, buffer, response, asio::use_future));
+      response = read_final_response(kMaxResponseBytes, [&](HttpResponseParser& parser) {
+        wait_for(http::async_read_some(stream, buffer, parser, asio::use_future));
+      });
     };
     tls_ ? exchange_messages(*tls_) : exchange_messages(tcp_);
-    if (!response.keep_alive()) close_connection();
+    if (!response.keep_alive() || buffer.size() > 0) close_connection();
     return response;
   }
 

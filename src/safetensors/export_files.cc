@@ -1,6 +1,7 @@
 #include "safetensors/export_files.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -10,6 +11,11 @@ namespace chainps {
 namespace {
 
 constexpr std::string_view kPartialSuffix = ".partial";
+constexpr size_t kMaxOpenShardCount = 32;
+
+void sync_export_file(const FileDescriptor& file, const std::filesystem::path& path) {
+  if (fdatasync(file.get()) != 0) throw_errno("cannot sync {}", path.native());
+}
 
 }  // namespace
 
@@ -52,8 +58,10 @@ void ExportFiles::create_files(const ExportLayout& layout) {
 
 void ExportFiles::create_file(const std::string& name, const std::string& content) {
   const std::filesystem::path path = get_partial_path(names_.emplace_back(name));
-  write_file_range(open_file(path, O_WRONLY | O_CREAT | O_EXCL, kPrivateFileMode), path, 0,
-                   std::as_bytes(std::span(content)));
+  FileDescriptor file = open_file(path, O_WRONLY | O_CREAT | O_EXCL, kPrivateFileMode);
+  write_file_range(file, path, 0, std::as_bytes(std::span(content)));
+  if (open_files_.size() == kMaxOpenShardCount) return sync_export_file(file, path);
+  open_files_.push_back(std::move(file));
 }
 
 void ExportFiles::write_bytes(const std::vector<ExportLayout::Extent>& tensor, uint64_t offset,
@@ -64,8 +72,9 @@ void ExportFiles::write_bytes(const std::vector<ExportLayout::Extent>& tensor, u
     const uint64_t extent_offset = std::min(offset - extent->tensor_offset, extent->byte_count);
     const auto part = bytes.first(std::min(bytes.size(), extent->byte_count - extent_offset));
     const std::filesystem::path path = get_partial_path(names_[extent->file_index]);
-    // There may be more shards than descriptors, so each write opens its file.
-    const FileDescriptor file = open_file(path, O_WRONLY);
+    const FileDescriptor reopened_file =
+        extent->file_index < open_files_.size() ? FileDescriptor() : open_file(path, O_WRONLY);
+    const FileDescriptor& file = reopened_file ? reopened_file : open_files_[extent->file_index];
     {
       // Linux serializes the buffered writes to a file too, but its waiting threads spin.
       const std::scoped_lock lock(write_mutexes_[extent->file_index]);
@@ -74,6 +83,7 @@ void ExportFiles::write_bytes(const std::vector<ExportLayout::Extent>& tensor, u
     // The disk then writes while the other rows are converted. The final sync reports any error.
     sync_file_range(file.get(), static_cast<off_t>(extent->file_offset + extent_offset), std::ssize(part),
                     SYNC_FILE_RANGE_WRITE);
+    if (reopened_file) sync_export_file(file, path);
     offset += part.size();
     bytes = bytes.subspan(part.size());
   }
@@ -83,7 +93,18 @@ std::string ExportFiles::publish_files() {
   std::string location;
   for (; uploaded_count_ < names_.size(); ++uploaded_count_) {
     location = join_location(location_, names_[uploaded_count_]);
-    upload_file(get_partial_path(names_[uploaded_count_]), location);
+    const std::filesystem::path path = get_partial_path(names_[uploaded_count_]);
+    if (uploaded_count_ < open_files_.size()) {
+      sync_export_file(open_files_[uploaded_count_], path);
+      open_files_[uploaded_count_] = {};
+    }
+    try {
+      upload_file(path, location);
+    } catch (const Error& error) {
+      // The earlier objects equal those of the other export, which needs them.
+      if (error.get_code() == StatusCode::kConflict) names_.clear();
+      throw;
+    }
   }
   names_.clear();
   return location;

@@ -34,6 +34,9 @@ class ExportFiles {
   std::filesystem::path staging_directory_;
   FileDescriptor lock_;
   std::vector<std::string> names_;  // The index is last.
+  /// Invariant: the descriptor of each write is synced, because another may not report its error. There may be more
+  /// shards than descriptors, so only the first files stay open, and each write to a later one syncs it.
+  std::vector<FileDescriptor> open_files_;
   size_t uploaded_count_ = 0;
   mutable std::vector<std::mutex> write_mutexes_;  // By file.
 };

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "base/bounded_json.h"
 #include "base/error.h"
 #include "wire/frame.h"
 
@@ -74,15 +75,15 @@ SafetensorsHeader SafetensorsHeader::read(const RandomAccessFile& file, uint64_t
 SafetensorsHeader SafetensorsHeader::decode(std::string_view text, uint64_t data_bytes, std::string_view path) {
   SafetensorsHeader header;
   try {
-    auto document = nlohmann::json::parse(text);
+    auto document = parse_bounded_json(text);
     if (const auto& entry = document[kMetadataKey][kExportKey]; !entry.is_null()) {
-      const auto fields = nlohmann::json::parse(entry.get<std::string>());
+      const auto fields = parse_bounded_json(entry.get<std::string>());
       fields.at("origin").get_to(header.origin);
       fields.at("table_ids").get_to(header.table_ids);
       fields.at("part_counts").get_to(header.part_counts);
     }
     if (const auto& tables = document[kMetadataKey][kTablesKey]; !tables.is_null()) {
-      nlohmann::json::parse(tables.get<std::string>()).get_to(header.tables);
+      parse_bounded_json(tables.get<std::string>()).get_to(header.tables);
       header.is_export = true;
     }
     const nlohmann::json metadata = std::move(document[kMetadataKey]);

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <set>
 
+#include "base/bounded_json.h"
 #include "base/check.h"
 #include "base/containers.h"
 #include "safetensors/row_encoding.h"
@@ -69,9 +70,12 @@ void TensorReader::add_indexed_files() {
   };
   std::map<std::string, std::string> weight_map;
   const RandomAccessFile index(location_);
+  constexpr uint64_t kMaxIndexBytes = 256 * kMiB;
+  if (index.get_size() > kMaxIndexBytes)
+    reject_index(fmt::format("it has {} bytes, expected at most {}", index.get_size(), kMaxIndexBytes));
   const Buffer content = index.read_range(0, index.get_size());
   try {
-    nlohmann::json::parse(std::string_view(reinterpret_cast<const char*>(content.data()), content.size()))
+    parse_bounded_json(std::string_view(reinterpret_cast<const char*>(content.data()), content.size()))
         .at("weight_map")
         .get_to(weight_map);
   } catch (const nlohmann::json::exception& error) {

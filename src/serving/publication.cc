@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/bounded_json.h"
 #include "base/containers.h"
 
 namespace chainps {
@@ -54,7 +55,7 @@ VersionManifest Publication::read_manifest(uint64_t version, bool is_compacted) 
   const Buffer content = file.read_range(0, kMaxManifestBytes);
   try {
     const auto fields =
-        nlohmann::json::parse(std::string_view(reinterpret_cast<const char*>(content.data()), content.size()));
+        parse_bounded_json(std::string_view(reinterpret_cast<const char*>(content.data()), content.size()));
     return {version, {fields.at("checkpoint"), fields.at("parent_checkpoint"), fields.at("unix_time_s")}, is_compacted};
   } catch (const nlohmann::json::exception& error) {
     throw_error(StatusCode::kDataLoss, "{} is not a valid manifest: {}", file.get_location(), error.what());

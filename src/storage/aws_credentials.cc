@@ -7,6 +7,7 @@
 
 #include <ctime>
 
+#include "base/bounded_json.h"
 #include "os/file.h"
 #include "os/polling.h"
 #include "os/process.h"
@@ -53,7 +54,7 @@ AwsCredentials run_credential_process(const std::string& command, const std::str
     kill_process_group(process);
     throw_error(StatusCode::kUnavailable, "{} has not ended within {} s", source, kCredentialTimeout / 1s);
   }
-  const auto document = nlohmann::json::parse(read_file(path), nullptr, /*allow_exceptions=*/false);
+  const auto document = try_parse_bounded_json(read_file(path));
   const auto get_text = [&](const char* key) {
     return document.contains(key) && document[key].is_string() ? document[key].get<std::string>() : "";
   };

@@ -13,6 +13,7 @@
 
 #include "base/error.h"
 #include "net/address.h"
+#include "net/http_response.h"
 #include "net/openssl_setup.h"
 
 namespace chainps {
@@ -23,7 +24,8 @@ namespace http = boost::beast::http;
 using ErrorCode = boost::system::error_code;
 
 constexpr size_t kMaxIdleConnectionCount = 16;
-constexpr size_t kMaxResponseBytes = kGiB;
+/// A NAT or firewall may drop an idle connection silently, which costs a timeout.
+constexpr Duration kMaxIdleDuration = 15s;
 constexpr Duration kStopPollInterval = 50ms;
 constexpr Duration kMaxConnectTimeout = 3s;  // Per address.
 
@@ -133,28 +135,30 @@ class HttpClient::Connection {
   }
 
   HttpResponse exchange_messages(const HttpRequest& request) {
+    expiry_time_ = {};
     const std::string head = format_request_head(request);
     ErrorCode write_error = write_bytes(std::as_bytes(std::span(head)));
     for (const Buffer& bytes : request.body) {
       if (!write_error) write_error = write_bytes(bytes.get_bytes());
     }
     // A server may refuse a request, and close the connection, before it has read the body.
-    http::response_parser<http::string_body> parser;
-    parser.body_limit(kMaxResponseBytes);
-    parser.eager(true);
-    while (!parser.is_done()) {
+    HttpMessage message = read_final_response(request.max_response_bytes, [&](HttpResponseParser& parser) {
       const ErrorCode error =
           run_on_stream([&](auto& stream, auto handler) { http::async_read_some(stream, input_, parser, handler); });
       if (error) check_error(write_error ? write_error : error);
-    }
-    is_reusable_ = parser.keep_alive() && !write_error;
-    HttpResponse response{.status = parser.get().result_int(), .body = std::move(parser.get().body())};
-    for (const auto& field : parser.get())
+    });
+    if (message.keep_alive() && !write_error) expiry_time_ = TimePoint::clock::now() + kMaxIdleDuration;
+    HttpResponse response{.status = message.result_int(), .body = std::move(message.body())};
+    for (const auto& field : message)
       response.headers[boost::to_lower_copy(std::string(field.name_string()))] = std::string(field.value());
     return response;
   }
 
-  [[nodiscard]] bool is_reusable() const { return is_reusable_; }
+  /// Unread input would be taken for the response to the next request.
+  [[nodiscard]] bool is_reusable() const {
+    ErrorCode error;
+    return TimePoint::clock::now() < expiry_time_ && input_.size() == 0 && socket_.available(error) == 0 && !error;
+  }
 
  private:
   static void check_error(const ErrorCode& error) {
@@ -199,14 +203,14 @@ class HttpClient::Connection {
   asio::ip::tcp::socket socket_{io_context_};
   std::optional<asio::ssl::stream<asio::ip::tcp::socket&>> tls_;
   boost::beast::flat_buffer input_ = [] {
-    boost::beast::flat_buffer buffer;
-    buffer.reserve(64 * kKiB);  // Beast reads only as much at a time as the buffer has room for.
+    boost::beast::flat_buffer buffer(kMiB);  // Bounds the header of a chunk, and the trailer.
+    buffer.reserve(64 * kKiB);               // Beast reads only as much at a time as the buffer has room for.
     return buffer;
   }();
   Duration timeout_{};
   std::stop_token stop_token_;
   size_t transferred_bytes_ = 0;
-  bool is_reusable_ = false;
+  TimePoint expiry_time_;
 };
 
 HttpClient::HttpClient(const std::string& ca_file) : tls_(std::make_unique<TlsContext>()) {
@@ -224,6 +228,7 @@ HttpClient::~HttpClient() = default;
 HttpResponse HttpClient::send_request(const HttpRequest& request, Duration timeout, const std::stop_token& stop_token) {
   const std::pair server{request.url.is_https, request.url.authority};
   std::unique_lock lock(mutex_);
+  std::erase_if(idle_connections_, [](const auto& entry) { return !entry.second->is_reusable(); });
   auto idle = idle_connections_.extract(server);
   lock.unlock();
   for (std::unique_ptr<Connection> connection = idle ? std::move(idle.mapped()) : nullptr;; connection = nullptr) {
@@ -239,6 +244,10 @@ HttpResponse HttpClient::send_request(const HttpRequest& request, Duration timeo
         idle_connections_.emplace(server, std::move(connection));
       return response;
     } catch (const boost::system::system_error& error) {
+      if (error.code() == asio::error::timed_out && !stop_token.stop_requested()) {
+        const std::scoped_lock pool_lock(mutex_);
+        idle_connections_.erase(server);  // Whatever has silenced this connection has probably silenced those.
+      }
       // Servers close idle connections, so only the failure of a new one counts.
       if (!stop_token.stop_requested() && (is_new || error.code() == asio::error::timed_out))
         throw_error(StatusCode::kUnavailable, "{}: {}", request.url.authority, error.code().message());

@@ -29,6 +29,7 @@ struct HttpRequest {
   HttpFields query;    // Not encoded.
   HttpFields headers;  // With lowercase names.
   std::vector<Buffer> body;
+  size_t max_response_bytes = 16 * kMiB;  // Of the body.
 };
 
 struct HttpResponse {
@@ -55,8 +56,9 @@ class HttpClient {
   explicit HttpClient(const std::string& ca_file);
   ~HttpClient();
 
-  /// Throws kUnavailable if the connection fails or moves no byte for `timeout`, kUnauthenticated if the server's
-  /// certificate is not trusted, and kCancelled after a stop request. The server may receive the request twice.
+  /// Throws kUnavailable if the connection fails, moves no byte for `timeout` or has an excessive response,
+  /// kUnauthenticated if the server's certificate is not trusted, and kCancelled after a stop request. The server may
+  /// receive the request twice.
   HttpResponse send_request(const HttpRequest& request, Duration timeout, const std::stop_token& stop_token);
 
  private:

@@ -22,7 +22,6 @@ class ObjectFileSystem::Upload : public std::enable_shared_from_this<Upload> {
     CHAINPS_CHECK(!sync_callback_);
     if (!status_.is_ok()) return;
     byte_count_ += bytes.size();
-    open_part_.byte_count += bytes.size();
     // A small slice would pin its whole receive block until the part is full.
     if (bytes.size() <= Buffer::kBlockBytes / 2) {
       if (free_space_.size() < bytes.size()) free_space_ = Buffer::allocate(Buffer::kBlockBytes);
@@ -30,9 +29,15 @@ class ObjectFileSystem::Upload : public std::enable_shared_from_this<Upload> {
       bytes = free_space_.slice(0, bytes.size());
       free_space_.remove_prefix(bytes.size());
     }
-    if (open_part_.content.empty() || !open_part_.content.back().try_append(bytes))
-      open_part_.content.push_back(std::move(bytes));
-    if (open_part_.byte_count >= get_part_bytes(etags_.size())) close_part();
+    while (!bytes.empty()) {
+      const size_t part_bytes = get_part_bytes(etags_.size());
+      Buffer slice = bytes.slice(0, std::min(bytes.size(), part_bytes - open_part_.byte_count));
+      bytes.remove_prefix(slice.size());
+      open_part_.byte_count += slice.size();
+      if (open_part_.content.empty() || !open_part_.content.back().try_append(slice))
+        open_part_.content.push_back(std::move(slice));
+      if (open_part_.byte_count == part_bytes) close_part();
+    }
   }
 
   void sync_bytes(std::function<void(const Status&)> callback) {
@@ -119,8 +124,13 @@ class ObjectFileSystem::Upload : public std::enable_shared_from_this<Upload> {
     submit_job(
         url_,
         [this, etags = etags_, part = std::exchange(open_part_, {}), byte_count = byte_count_](const S3Client& client) {
-          etags.empty() ? client.put_object(url_, part.content)
-                        : client.complete_upload(url_, upload_id_, etags, byte_count);
+          const bool is_created = etags.empty() ? client.try_create_object(url_, part.content)
+                                                : client.try_complete_upload(url_, upload_id_, etags);
+          if (is_created && etags.empty()) return;
+          // The name of a range file is unique to its writer, so an existing object is from a repeated request.
+          if (const uint64_t stored_bytes = client.get_version(url_).byte_count; stored_bytes != byte_count)
+            throw_error(StatusCode::kIoError, "cannot write {}: it has {} bytes after an upload of {}", url_,
+                        stored_bytes, byte_count);
         },
         [this] { is_complete_ = true; });
   }

@@ -25,6 +25,8 @@ constexpr Duration kS3RetryDuration = 20s;
 constexpr Duration kMinS3RetryDelay = 50ms;
 constexpr Duration kMaxS3RetryDelay = 2s;
 
+constexpr unsigned kPreconditionFailed = 412;
+
 constexpr std::array<std::string_view, 4> kTransientS3Codes = {"ConditionalRequestConflict", "OperationAborted",
                                                                "RequestTimeout", "XAmzContentSHA256Mismatch"};
 constexpr std::array<std::string_view, 5> kExpiredCredentialCodes = {
@@ -111,6 +113,7 @@ struct S3Client::Call {
   const char* result_element = nullptr;
   std::vector<unsigned> accepted_statuses;
   bool is_bucket_call = false;
+  size_t expected_bytes = 0;  // Of an object's content in the response.
 
   /// Returns nullopt after it has learned the bucket's region. Throws kUnavailable if a repeat may succeed.
   std::optional<HttpResponse> make_attempt(S3Context& context, const std::string& payload_hash,
@@ -123,19 +126,24 @@ struct S3Client::Call {
                         query,
                         headers,
                         {body.begin(), body.end()}};
+    request.max_response_bytes = std::max(XmlDocument::kMaxBytes, expected_bytes);
     // The store verifies the signed hash, so it keeps no bytes that were damaged on the way.
     sign_request(request, payload_hash, credentials, region, get_unix_time_s());
     HttpResponse response = context.http.send_request(request, kS3SilenceTimeout, stop_token);
     const unsigned status = response.status;
-    if (contains_value(accepted_statuses, status) || (status / 100 == 2 && result_element == nullptr)) return response;
+    const bool is_success = status / 100 == 2;
+    const bool has_content = request.method == "GET" && result_element == nullptr;
+    if (contains_value(accepted_statuses, status) || (is_success && has_content)) return response;
     const XmlDocument document(response.body);
-    if (status / 100 == 2 && document.has_element(result_element)) return response;
+    if (is_success &&
+        (result_element == nullptr ? !document.has_element("Error") : document.has_element(result_element)))
+      return response;
 
     std::string bucket_region = response.get_header("x-amz-bucket-region");
     if (bucket_region.empty()) bucket_region = document.get_text("Error.Region");
     if (bucket_region != region && is_valid_region(bucket_region)) context.set_region(name.bucket, bucket_region);
     const std::string code = document.get_text("Error.Code");
-    bool is_transient = status / 100 == 2 || status == 408 || status == 429 || (status >= 500 && status != 501) ||
+    bool is_transient = is_success || status == 408 || status == 429 || (status >= 500 && status != 501) ||
                         contains_value(kTransientS3Codes, code);
     if (contains_value(kExpiredCredentialCodes, code)) {
       context.credentials.discard_credentials(credentials);
@@ -193,7 +201,8 @@ Buffer S3Client::read_range(const std::string& url, const ObjectVersion& version
   Call call{.verb = "read",
             .url = url,
             .method = "GET",
-            .headers = {{"range", fmt::format("bytes={}-{}", offset, offset + byte_count - 1)}}};
+            .headers = {{"range", fmt::format("bytes={}-{}", offset, offset + byte_count - 1)}},
+            .expected_bytes = byte_count};
   if (!version.etag.empty()) call.headers["if-match"] = version.etag;
   const std::string body = send_request(call).body;
   if (body.size() != byte_count)
@@ -202,20 +211,20 @@ Buffer S3Client::read_range(const std::string& url, const ObjectVersion& version
   return Buffer::copy_from(std::as_bytes(std::span(body)));
 }
 
-void S3Client::put_object(const std::string& url, std::span<const Buffer> content) const {
-  std::ignore = send_request({.verb = "write", .url = url, .method = "PUT", .body = content});
-}
-
-void S3Client::publish_object(const std::string& url, const Buffer& content) const {
-  constexpr unsigned kPreconditionFailed = 412;
+bool S3Client::try_create_object(const std::string& url, std::span<const Buffer> content) const {
   const Call call{.verb = "write",
                   .url = url,
                   .method = "PUT",
                   .headers = {{"if-none-match", "*"}},
-                  .body = {&content, 1},
+                  .body = content,
                   .accepted_statuses = {kPreconditionFailed}};
-  if (send_request(call).status != kPreconditionFailed) return;
-  const std::string existing = send_request({.verb = "read", .url = url, .method = "GET"}).body;
+  return send_request(call).status != kPreconditionFailed;
+}
+
+void S3Client::publish_object(const std::string& url, const Buffer& content) const {
+  if (try_create_object(url, {&content, 1})) return;
+  const std::string existing =
+      send_request({.verb = "read", .url = url, .method = "GET", .expected_bytes = content.size()}).body;
   if (!std::ranges::equal(std::as_bytes(std::span(existing)), content.get_bytes()))
     throw_error(StatusCode::kConflict, "{} already exists with another content", url);
 }
@@ -272,8 +281,8 @@ std::string S3Client::upload_part(const std::string& url, const std::string& upl
       .get_header("etag");
 }
 
-void S3Client::complete_upload(const std::string& url, const std::string& upload_id, std::span<const std::string> etags,
-                               uint64_t byte_count) const {
+bool S3Client::try_complete_upload(const std::string& url, const std::string& upload_id,
+                                   std::span<const std::string> etags) const {
   std::string xml = R"(<CompleteMultipartUpload xmlns="http://s3.amazonaws.com/doc/2006-03-01/">)";
   for (size_t index = 0; index < etags.size(); ++index) {
     xml += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", index + 1,
@@ -281,17 +290,19 @@ void S3Client::complete_upload(const std::string& url, const std::string& upload
   }
   xml += "</CompleteMultipartUpload>";
   const Buffer body = Buffer::copy_from(std::as_bytes(std::span(xml)));
+  const Call call{.verb = "write",
+                  .url = url,
+                  .method = "POST",
+                  .query = {{"uploadId", upload_id}},
+                  .headers = {{"if-none-match", "*"}},
+                  .body = {&body, 1},
+                  .result_element = "CompleteMultipartUploadResult",
+                  .accepted_statuses = {404, kPreconditionFailed}};
+  const unsigned status = send_request(call).status;
+  if (status == kPreconditionFailed) abort_upload(url, upload_id);
   // An upload is unknown both after an abort and after an attempt whose response was lost. The object tells which.
-  std::ignore = send_request({.verb = "write",
-                              .url = url,
-                              .method = "POST",
-                              .query = {{"uploadId", upload_id}},
-                              .body = {&body, 1},
-                              .result_element = "CompleteMultipartUploadResult",
-                              .accepted_statuses = {404}});
-  if (const uint64_t stored_bytes = get_version(url).byte_count; stored_bytes != byte_count)
-    throw_error(StatusCode::kIoError, "cannot write {}: it has {} bytes after an upload of {}", url, stored_bytes,
-                byte_count);
+  if (status == 404) std::ignore = get_version(url);
+  return status / 100 == 2;
 }
 
 void S3Client::abort_upload(const std::string& url, const std::string& upload_id) const try {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <span>
 #include <stop_token>
@@ -15,13 +16,17 @@ struct ObjectVersion {
   std::string etag;
 };
 
-/// Returns the least size of the part with `part_index`. An upload has at most 10,000 parts, of 5 MiB or more except
-/// the last, so they grow with the object.
-constexpr size_t get_part_bytes(size_t part_index) { return 5 * kMiB << part_index / 1000; }
+/// Returns the size of the part with `part_index`, unless it is the last. An upload has at most 10,000 parts, of 5 MiB
+/// to 5 GiB. Cloudflare R2 needs equal parts, so they grow only after 40 GiB.
+constexpr size_t get_part_bytes(size_t part_index) {
+  constexpr size_t kEqualPartCount = 8192;
+  if (part_index < kEqualPartCount) return 5 * kMiB;
+  return 5 * kMiB << std::min<size_t>((part_index - kEqualPartCount) / 100 + 1, 10);
+}
 
 /// Blocking requests to the object store that the AWS variables and profile of this process select. Each method takes
 /// an s3:// URL, and throws an Error that names it: kNotFound for a missing object, kUnavailable once transient
-/// failures have lasted for 20 s, and kCancelled after a stop request.
+/// failures have lasted for 20 s, and kCancelled after a stop request. No method replaces an object.
 class S3Client {
  public:
   explicit S3Client(std::stop_token stop_token = {}) : stop_token_(std::move(stop_token)) {}
@@ -30,7 +35,8 @@ class S3Client {
   /// The range must not be empty, and must lie within `version`.
   [[nodiscard]] Buffer read_range(const std::string& url, const ObjectVersion& version, uint64_t offset,
                                   size_t byte_count) const;
-  void put_object(const std::string& url, std::span<const Buffer> content) const;
+  /// Returns false if the object exists, also from an attempt of this call whose response was lost.
+  [[nodiscard]] bool try_create_object(const std::string& url, std::span<const Buffer> content) const;
   /// Throws kConflict if the object exists with another content.
   void publish_object(const std::string& url, const Buffer& content) const;
   /// Also aborts its unfinished uploads. If `url` ends with a slash, it only aborts those in that directory.
@@ -43,8 +49,9 @@ class S3Client {
   /// Returns the ETag of the part.
   [[nodiscard]] std::string upload_part(const std::string& url, const std::string& upload_id, size_t part_index,
                                         std::span<const Buffer> content) const;
-  void complete_upload(const std::string& url, const std::string& upload_id, std::span<const std::string> etags,
-                       uint64_t byte_count) const;
+  /// Returns false as try_create_object() does, and then aborts the upload.
+  [[nodiscard]] bool try_complete_upload(const std::string& url, const std::string& upload_id,
+                                         std::span<const std::string> etags) const;
   /// Best effort: it does not throw.
   void abort_upload(const std::string& url, const std::string& upload_id) const;
 

@@ -14,14 +14,26 @@ namespace chainps {
 
 namespace {
 
-void upload_object(const std::filesystem::path& path, const std::string& url) {
+bool has_equal_content(const RandomAccessFile& file, const RandomAccessFile& other) {
+  constexpr size_t kReadBytes = 8 * kMiB;
+  if (file.get_size() != other.get_size()) return false;
+  for (uint64_t offset = 0; offset < file.get_size(); offset += kReadBytes) {
+    if (!std::ranges::equal(file.read_range(offset, kReadBytes).get_bytes(),
+                            other.read_range(offset, kReadBytes).get_bytes()))
+      return false;
+  }
+  return true;
+}
+
+/// Returns false as S3Client::try_create_object() does.
+bool try_upload_object(const RandomAccessFile& file, const std::string& url) {
   constexpr size_t kMaxThreadCount = 8;
-  const RandomAccessFile file(path);
+  constexpr uint64_t kMaxPartCount = 10'000;
+  const uint64_t part_bytes = std::max(get_part_bytes(0), file.get_size() / kMaxPartCount + 1);
   std::vector<uint64_t> offsets{0};  // Of each part, and of the end.
-  while (offsets.back() < file.get_size())
-    offsets.push_back(std::min(offsets.back() + get_part_bytes(offsets.size() - 1), file.get_size()));
+  while (offsets.back() < file.get_size()) offsets.push_back(std::min(offsets.back() + part_bytes, file.get_size()));
   const S3Client client;
-  if (offsets.size() <= 2) return client.put_object(url, std::array{file.read_range(0, file.get_size())});
+  if (offsets.size() <= 2) return client.try_create_object(url, std::array{file.read_range(0, file.get_size())});
   const std::string upload_id = client.start_upload(url);
   std::vector<std::string> etags(offsets.size() - 1);
   try {
@@ -31,7 +43,7 @@ void upload_object(const std::filesystem::path& path, const std::string& url) {
         etags[*index] = client.upload_part(url, upload_id, *index, {&part, 1});
       }
     });
-    client.complete_upload(url, upload_id, etags, file.get_size());
+    return client.try_complete_upload(url, upload_id, etags) && client.get_version(url).byte_count == file.get_size();
   } catch (...) {
     client.abort_upload(url, upload_id);
     throw;
@@ -60,7 +72,9 @@ Buffer RandomAccessFile::read_range(uint64_t offset, size_t byte_count) const {
 
 void upload_file(const std::filesystem::path& path, const std::string& location) {
   if (is_object_location(location)) {
-    upload_object(path, location);
+    const RandomAccessFile file(path);
+    if (!try_upload_object(file, location) && !has_equal_content(file, RandomAccessFile(location)))
+      throw_error(StatusCode::kConflict, "{} already exists with another content", location);
     return remove_location(path);
   }
   create_parent_directories(location);

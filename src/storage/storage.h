@@ -30,8 +30,8 @@ class RandomAccessFile {
   ObjectVersion version_;  // Only an object has an ETag.
 };
 
-/// Durably moves the local file at `path` to `location`, which it replaces. A directory must be on the same file
-/// system.
+/// Durably moves the local file at `path` to `location`. Throws kConflict if that is an object with another content.
+/// A directory must be on the same file system, and locked by the caller.
 void upload_file(const std::filesystem::path& path, const std::string& location);
 /// Creates a small file atomically and durably. Throws kConflict if it exists with another content.
 void publish_bytes(const std::string& location, std::string_view content);
