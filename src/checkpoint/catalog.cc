@@ -1,7 +1,7 @@
 #include "checkpoint/catalog.h"
 
+#include <map>
 #include <ranges>
-#include <set>
 #include <utility>
 
 #include "base/check.h"
@@ -14,28 +14,15 @@ namespace {
 
 using enum CatalogEntry::State;
 
-/// The removal of an expired checkpoint is repeated while it is listed, for the servers that were down at first.
+/// The removal of a checkpoint is repeated while it is listed, for the servers that were down at first.
 constexpr ptrdiff_t kMaxUnsavedEntryCount = 30;
 /// A swap sends the record twice, and etcd accepts requests of 1.5 MiB.
 constexpr size_t kMaxCatalogBytes = 256 * kKiB;
 constexpr size_t kMaxErrorLength = 1000;
-/// A rollback that has not replaced its cluster after this long has been interrupted.
+/// A restore that has not replaced its cluster after this long has been interrupted.
 constexpr int64_t kMaxRollbackS = 86'400;
 
 bool is_periodic(const CatalogEntry& entry) { return entry.origin == CheckpointOrigin::kPeriodic; }
-
-CatalogEntry make_saved_entry(const std::string& directory, CheckpointOrigin origin, const Manifest& manifest) {
-  return {.directory = directory,
-          .state = kSaved,
-          .origin = origin,
-          .id = manifest.id,
-          .parent = manifest.parent ? manifest.parent->id : CheckpointId{},
-          .unix_time_s = manifest.unix_time_s,
-          .byte_count = manifest.count_bytes(),
-          .range_count = static_cast<uint32_t>(manifest.ranges.size()),
-          .cluster_id = manifest.source.cluster_id,
-          .map_version = manifest.source.map_version};
-}
 
 std::vector<std::string> list_writers(const Manifest& manifest) {
   std::set<std::string> names;
@@ -48,15 +35,33 @@ void replace_entry(CheckpointCatalog& catalog, CatalogEntry entry) {
   catalog.checkpoints.push_back(std::move(entry));
 }
 
-/// Returns the checkpoints for which `is_needed` holds, and their ancestors.
+bool is_hold(const CatalogEntry& entry) {
+  return entry.origin == CheckpointOrigin::kTemporary && entry.state == kStarted;
+}
+
+/// Returns the entries for which `is_needed` holds, all entries of those that are pinned, and all of their ancestors.
+/// An expired entry is needed only as an ancestor that has no saved one.
 template <class Predicate>
-std::set<const CatalogEntry*> list_needed_entries(const CheckpointCatalog& catalog, const Predicate& is_needed) {
-  std::set<const CatalogEntry*> entries;
-  for (const CatalogEntry& entry : catalog.checkpoints | std::views::reverse) {
-    if (!is_needed(entry) || entries.contains(&entry)) continue;
-    for (const CatalogEntry* member : catalog.list_chain(entry)) entries.insert(member);
+std::set<const CatalogEntry*> collect_needed_entries(const CheckpointCatalog& catalog, const Predicate& is_needed) {
+  std::multimap<CheckpointId, const CatalogEntry*> saved_entries;
+  std::multimap<CheckpointId, const CatalogEntry*> unsaved_entries;
+  std::vector<const CatalogEntry*> pending_entries;
+  for (const CatalogEntry& entry : catalog.checkpoints) {
+    if (entry.id != CheckpointId{}) (entry.is_saved() ? saved_entries : unsaved_entries).emplace(entry.id, &entry);
+    if (is_needed(entry)) pending_entries.push_back(&entry);
   }
-  return entries;
+  const auto add_entries = [&](const auto& entries, CheckpointId id) {
+    for (auto [entry, end] = entries.equal_range(id); entry != end; ++entry) pending_entries.push_back(entry->second);
+  };
+  std::set<const CatalogEntry*> needed_entries;
+  while (!pending_entries.empty()) {
+    const CatalogEntry* entry = pending_entries.back();
+    pending_entries.pop_back();
+    if (!needed_entries.insert(entry).second) continue;
+    if (entry->is_pinned) add_entries(saved_entries, entry->id);
+    add_entries(saved_entries.contains(entry->parent) ? saved_entries : unsaved_entries, entry->parent);
+  }
+  return needed_entries;
 }
 
 /// The last of `entries` has just been saved. Invariant: no checkpoint expires before its increments.
@@ -72,17 +77,32 @@ void expire_predecessors(const CheckpointCatalog& catalog, std::span<CatalogEntr
   for (const CatalogEntry& entry : entries | std::views::filter(is_periodic)) {
     if (!entry.is_saved() || (!is_retained[saved_index++] && !entry.is_pinned)) candidates.insert(&entry);
   }
-  const auto needed_entries = list_needed_entries(
-      catalog, [&](const CatalogEntry& entry) { return entry.is_saved() && !candidates.contains(&entry); });
+  const auto needed_entries = collect_needed_entries(catalog, [&](const CatalogEntry& entry) {
+    return is_hold(entry) || (entry.is_saved() && !candidates.contains(&entry));
+  });
   for (CatalogEntry& entry : entries) {
     if (!candidates.contains(&entry) || needed_entries.contains(&entry)) continue;
     // An operator has saved or pinned the others, and only an operator may give them up.
     CHAINPS_CHECK(is_periodic(entry) && !(entry.is_saved() && entry.is_pinned));
-    entry = {.directory = entry.directory, .state = kExpired, .id = entry.id, .parent = entry.parent};
+    entry.state = kExpired;
+    entry.error.clear();
   }
 }
 
 }  // namespace
+
+CatalogEntry make_saved_entry(const std::string& directory, CheckpointOrigin origin, const Manifest& manifest) {
+  return {.directory = directory,
+          .state = kSaved,
+          .origin = origin,
+          .id = manifest.id,
+          .parent = manifest.parent ? manifest.parent->id : CheckpointId{},
+          .unix_time_s = manifest.unix_time_s,
+          .byte_count = manifest.count_bytes(),
+          .range_count = static_cast<uint32_t>(manifest.ranges.size()),
+          .cluster_id = manifest.source.cluster_id,
+          .map_version = manifest.source.map_version};
+}
 
 bool CatalogEntry::is_complete(const std::vector<std::string>& names) const {
   return contains_value(names, kManifestName) && count_ranges_with_file(id, names) >= range_count;
@@ -125,6 +145,13 @@ std::vector<const CatalogEntry*> CheckpointCatalog::list_chain(const CatalogEntr
   return chain;
 }
 
+std::set<const CatalogEntry*> CheckpointCatalog::list_needed_entries(const CatalogEntry& entry) const {
+  return collect_needed_entries(*this, [&](const CatalogEntry& other) {
+    return other.directory == entry.directory ||
+           (other.is_saved() && other.id == entry.id && entry.id != CheckpointId{});
+  });
+}
+
 const CatalogEntry* CheckpointCatalog::find_periodic_parent(uint32_t max_increment_count) const {
   for (const CatalogEntry& entry : checkpoints | std::views::reverse) {
     if (is_periodic(entry) && entry.is_saved())
@@ -133,21 +160,22 @@ const CatalogEntry* CheckpointCatalog::find_periodic_parent(uint32_t max_increme
   return nullptr;
 }
 
-std::vector<std::string> CheckpointCatalog::list_obsolete_directories(const std::string& restore_location) const {
-  const auto needed_entries = list_needed_entries(*this, [&](const CatalogEntry& entry) {
-    // A restore may use a backup that was copied to an expired directory, under another spelling of its path.
+std::vector<CatalogEntry> CheckpointCatalog::list_obsolete_entries() const {
+  const auto needed_entries = collect_needed_entries(*this, [&](const CatalogEntry& entry) {
+    // An earlier release may have restored an expired directory, under another spelling of its path.
     const bool is_latest =
+        entry.id == CheckpointId{} &&
         contains_value(std::filesystem::path(latest_directory), std::filesystem::path(entry.directory).filename());
-    return (entry.state != kExpired && entry.state != kFailed) || is_latest || entry.directory == restore_location;
+    return (entry.state != kExpired && entry.state != kFailed) || is_latest;
   });
-  std::vector<std::string> directories;
+  std::vector<CatalogEntry> entries;
   for (const CatalogEntry& entry : checkpoints) {
     if (needed_entries.contains(&entry)) continue;
     // The managers delete these directories, so none may hold a saved checkpoint, or one that is being written.
     CHAINPS_CHECK(entry.state == kExpired || entry.state == kFailed);
-    directories.push_back(entry.directory);
+    entries.push_back(entry);
   }
-  return directories;
+  return entries;
 }
 
 void CheckpointCatalog::add_latest_entry() {
@@ -165,7 +193,11 @@ void CheckpointCatalog::record_start(const std::string& directory) {
   const auto is_obsolete = [](const CatalogEntry& entry) {
     return !entry.is_saved() && (is_periodic(entry) || entry.state != kStarted);
   };
-  while (std::ranges::count_if(checkpoints, is_obsolete) > kMaxUnsavedEntryCount)
+  // Those with holders have a further quota, because a server that returns with their files needs the space.
+  const auto has_no_holder = [&](const CatalogEntry& entry) { return is_obsolete(entry) && entry.holders.empty(); };
+  while (std::ranges::count_if(checkpoints, has_no_holder) > kMaxUnsavedEntryCount)
+    checkpoints.erase(std::ranges::find_if(checkpoints, has_no_holder));
+  while (std::ranges::count_if(checkpoints, is_obsolete) > 2 * kMaxUnsavedEntryCount)
     checkpoints.erase(std::ranges::find_if(checkpoints, is_obsolete));
   limit_size();
 }
@@ -175,12 +207,71 @@ void CheckpointCatalog::record_heartbeat(const std::string& directory, std::opti
     heartbeat_count = count;
 }
 
-void CheckpointCatalog::record_temporary(const std::string& directory, ClusterId cluster_id, int64_t unix_time_s) {
-  replace_entry(*this, {.directory = directory,
-                        .origin = CheckpointOrigin::kTemporary,
-                        .unix_time_s = unix_time_s,
-                        .cluster_id = cluster_id});
+// Invariant: a checkpoint is either held or expired, whichever the catalog records first. The managers remove an
+// expired one without reading the catalog again.
+Status CheckpointCatalog::record_hold(const std::string& directory, ClusterId cluster_id, int64_t unix_time_s,
+                                      std::span<const CatalogEntry> chain) {
+  CheckpointId held_id{};
+  for (const CatalogEntry& member : chain | std::views::reverse) {
+    const CatalogEntry* entry = find_element(checkpoints, member.directory, &CatalogEntry::directory);
+    if (entry != nullptr && entry->state == kExpired && entry->id == member.id &&
+        contains_value(list_obsolete_entries(), *entry)) {
+      return make_status(StatusCode::kConflict,
+                         "{:?} has expired, and the managers are removing it; choose another of 'chainps checkpoints "
+                         "list', or a copy at another path. Nothing has been changed",
+                         member.directory);
+    }
+    if (find_element(checkpoints, member.id, &CatalogEntry::id) != nullptr) held_id = member.id;
+  }
+  for (const CatalogEntry& member : chain) {
+    // 0.3.0 and earlier releases recorded no id.
+    CatalogEntry* entry = find_element(checkpoints, member.directory, &CatalogEntry::directory);
+    if (entry == nullptr || !entry->is_saved() || entry->id != CheckpointId{}) continue;
+    held_id = entry->id = member.id;
+  }
+  const CatalogEntry hold{.directory = directory,
+                          .origin = CheckpointOrigin::kTemporary,
+                          .parent = held_id,
+                          .unix_time_s = unix_time_s,
+                          .cluster_id = cluster_id};
+  if (!contains_value(checkpoints, hold)) replace_entry(*this, hold);
   limit_size();
+  return {};
+}
+
+void CheckpointCatalog::release_hold(const std::string& directory) {
+  std::erase_if(checkpoints, [&](const CatalogEntry& entry) { return is_hold(entry) && entry.directory == directory; });
+}
+
+void CheckpointCatalog::record_verified(std::span<const CatalogEntry> chain) {
+  for (CatalogEntry member : chain | std::views::reverse) {
+    const CatalogEntry* entry = find_element(checkpoints, member.directory, &CatalogEntry::directory);
+    if (entry != nullptr && entry->is_saved() && entry->id == member.id) continue;
+    const CatalogEntry* original = find_element(checkpoints, member.id, &CatalogEntry::id);
+    member.is_undone = original == nullptr || original->is_undone;
+    replace_entry(*this, std::move(member));
+  }
+  limit_size();
+}
+
+void CheckpointCatalog::record_removal(const RemovalOutcome& outcome) {
+  const auto entry = std::ranges::find(checkpoints, outcome.target.location, &CatalogEntry::directory);
+  if (entry == checkpoints.end() || entry->state != kExpired || entry->id != outcome.target.id) return;
+  const bool was_saved = entry->id != CheckpointId{};
+  if (!outcome.pins.empty()) {
+    // etcd has lost the pin. If it has lost the pinned descendant too, only an unpin of this entry can release it.
+    const auto is_listed = [&](CheckpointId id) { return find_element(checkpoints, id, &CatalogEntry::id) != nullptr; };
+    if (!was_saved) return;
+    entry->state = kSaved;
+    entry->is_pinned = contains_value(outcome.pins, entry->id) || !std::ranges::all_of(outcome.pins, is_listed);
+    return;
+  }
+  // A failed attempt, and one that a later one has overtaken, may still create files.
+  if (!was_saved && is_periodic(*entry)) return;
+  std::erase_if(entry->holders, [&](const std::string& name) { return contains_value(outcome.cleared_servers, name); });
+  // Invariant: a removal that has succeeded is not repeated, because a user may put a backup at that path.
+  if (outcome.has_other_checkpoint || (entry->holders.empty() && !outcome.cleared_servers.empty()))
+    checkpoints.erase(entry);
 }
 
 void CheckpointCatalog::record_failure(const std::string& directory, const std::string& error) {
@@ -214,7 +305,7 @@ Status CheckpointCatalog::record_saved(const std::string& directory, CheckpointO
     if (!may_have_left(file))
       std::erase_if(released_servers, [&](const ServerRelease& release) { return release.server == file.server; });
   }
-  // Invariant: a temporary checkpoint outlasts its rollback. A cluster saves a checkpoint only once it is fully loaded.
+  // Invariant: a hold outlasts its restore. A cluster saves a checkpoint only once it is fully loaded.
   for (CatalogEntry& other : checkpoints) {
     if (other.origin == CheckpointOrigin::kTemporary &&
         (other.cluster_id != manifest.source.cluster_id || manifest.unix_time_s > other.unix_time_s + kMaxRollbackS))
@@ -240,7 +331,10 @@ Status CheckpointCatalog::record_pin(const std::string& directory, bool is_pinne
     return make_status(StatusCode::kNotFound, "the catalog has no checkpoint {:?}; see 'chainps checkpoints list'",
                        directory);
   }
-  entry->is_pinned = is_pinned;
+  for (CatalogEntry& other : checkpoints) {
+    if (&other == entry || (other.is_saved() && other.id == entry->id && entry->id != CheckpointId{}))
+      other.is_pinned = is_pinned;
+  }
   return {};
 }
 
@@ -249,15 +343,29 @@ void CheckpointCatalog::record_restored(const std::string& directory, Checkpoint
   latest_unix_time_s = unix_time_s;
   const CatalogEntry* entry = find_latest();
   const bool is_listed = entry != nullptr && entry->is_saved() && (entry->id == id || entry->id == CheckpointId{});
-  const bool has_known_ancestors = is_listed && !entry->is_undone;
+  // The checkpoints of one cluster form one history, and so do those that no restore has undone.
+  const auto precedes = [](const CatalogEntry& left, const CatalogEntry& right) {
+    return std::pair(left.unix_time_s, &left) <= std::pair(right.unix_time_s, &right);
+  };
+  std::set<const CatalogEntry*> ancestors;
+  const CatalogEntry* original = id != CheckpointId{} ? find_element(checkpoints, id, &CatalogEntry::id) : nullptr;
+  if (original == nullptr && is_listed) original = entry;
+  for (const CatalogEntry& other : checkpoints) {
+    if (original == nullptr || other.origin == CheckpointOrigin::kTemporary) continue;
+    const bool has_same_cluster = other.cluster_id == original->cluster_id && other.cluster_id != ClusterId{};
+    if (&other == original || (has_same_cluster && precedes(other, *original))) ancestors.insert(&other);
+  }
+  const auto is_current = [](const CatalogEntry* ancestor) { return ancestor->is_saved() && !ancestor->is_undone; };
+  const auto current_ancestor = std::ranges::find_if(ancestors.rbegin(), ancestors.rend(), is_current);
+  const CatalogEntry* last_current = current_ancestor != ancestors.rend() ? *current_ancestor : nullptr;
   for (CatalogEntry& other : checkpoints) {
     if (!other.is_saved()) continue;
-    const bool is_ancestor = has_known_ancestors && !other.is_undone &&
-                             std::pair(other.unix_time_s, &std::as_const(other)) < std::pair(unix_time_s, entry);
+    const bool is_ancestor =
+        ancestors.contains(&other) || (last_current != nullptr && !other.is_undone && precedes(other, *last_current));
     other.is_undone = !is_ancestor && !(is_listed && &other == entry);
   }
   if (directory.empty() || is_listed) return;
-  const CheckpointId parent = entry != nullptr && entry->id == id ? entry->parent : CheckpointId{};
+  const CheckpointId parent = original != nullptr ? original->parent : CheckpointId{};
   replace_entry(*this, {.directory = directory,
                         .state = kSaved,
                         .origin = CheckpointOrigin::kRestored,
@@ -270,8 +378,11 @@ void CheckpointCatalog::record_restored(const std::string& directory, Checkpoint
 // An entry that is dropped loses its protection in drains, so the oldest lose their lists of holders first.
 void CheckpointCatalog::limit_size() {
   const auto has_holders = [](const CatalogEntry& entry) { return !entry.holders.empty(); };
+  const auto last_hold = std::find_if(checkpoints.rbegin(), checkpoints.rend(), is_hold);
+  const ClusterId last_hold_cluster = last_hold != checkpoints.rend() ? last_hold->cluster_id : ClusterId{};
   const auto may_drop = [&](const CatalogEntry& entry) {
-    return !is_periodic(entry) && !entry.is_pinned && entry.directory != latest_directory;
+    return !is_periodic(entry) && !entry.is_pinned && entry.directory != latest_directory &&
+           !(is_hold(entry) && entry.cluster_id == last_hold_cluster);
   };
   while (get_encoded_size(*this) > kMaxCatalogBytes) {
     if (const auto entry = std::ranges::find_if(checkpoints, has_holders); entry != checkpoints.end()) {
@@ -279,7 +390,8 @@ void CheckpointCatalog::limit_size() {
     } else if (const auto oldest = std::ranges::find_if(checkpoints, may_drop); oldest != checkpoints.end()) {
       // Nothing tells any more whether the forgotten checkpoint still needs a periodic parent.
       CatalogEntry* parent = find_element(checkpoints, oldest->parent, &CatalogEntry::id);
-      if (oldest->parent != CheckpointId{} && parent != nullptr && is_periodic(*parent)) parent->is_pinned = true;
+      if (oldest->is_saved() && oldest->parent != CheckpointId{} && parent != nullptr && is_periodic(*parent))
+        parent->is_pinned = true;
       checkpoints.erase(oldest);
     } else {
       return;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -10,13 +11,16 @@
 
 // The list of a cluster's checkpoints, which the managers keep in one etcd record. Each change is an idempotent
 // function.
+//
+// A checkpoint is its id. Several entries may have one id, for copies and for other spellings of a path. A pin, a hold
+// or a descendant keeps all of them from expiring.
 namespace chainps {
 
 enum class CheckpointOrigin : uint32_t {
   kPeriodic = 0,  // The managers remove it once it has expired. They remove no other saved one.
   kManual = 1,
   kRestored = 2,   // The catalog did not list it before a restore.
-  kTemporary = 3,  // Of a rollback. It never counts as saved.
+  kTemporary = 3,  // Of a restore: its hold, and the checkpoint of a rollback. It never counts as saved.
 };
 
 inline constexpr std::array<std::string_view, 4> kCheckpointOriginNames = {"periodic", "manual", "restored",
@@ -37,7 +41,8 @@ struct CatalogEntry {
   uint32_t range_count = 0;
   ClusterId cluster_id{};
   MapVersion map_version{};
-  /// The names of the servers that have files of it on their own disks, sorted. Empty with shared storage.
+  /// The names of the servers that have files of it on their own disks, sorted. Empty with shared storage. Once it
+  /// has expired, those that have yet to remove theirs.
   std::vector<std::string> holders;
   bool is_pinned = false;  // It does not expire.
   bool is_undone = false;  // A restore has discarded its training, so a rollback by age must not bring that back.
@@ -50,6 +55,15 @@ struct CatalogEntry {
   [[nodiscard]] bool is_complete(const std::vector<std::string>& names) const;
 
   bool operator==(const CatalogEntry&) const = default;
+};
+
+/// What an attempt to remove one checkpoint has found and achieved.
+struct RemovalOutcome {
+  CheckpointParent target;
+  std::vector<CheckpointId> pins;            // Of the pin files, which have prevented it.
+  bool has_other_checkpoint = false;         // That has prevented it too.
+  std::vector<std::string> cleared_servers;  // The names of those that now see no file of it.
+  Status status;                             // The last failure of a server.
 };
 
 struct ServerRelease {
@@ -81,10 +95,12 @@ struct CheckpointCatalog {
   [[nodiscard]] std::vector<CatalogEntry> list_saved() const;
   /// Returns `entry`, and then those of its ancestors that the catalog lists.
   [[nodiscard]] std::vector<const CatalogEntry*> list_chain(const CatalogEntry& entry) const;
+  /// Returns all entries of the checkpoint of `entry` and of its ancestors.
+  [[nodiscard]] std::set<const CatalogEntry*> list_needed_entries(const CatalogEntry& entry) const;
   /// Returns the last periodic checkpoint, if the next is to be an increment on it.
   [[nodiscard]] const CatalogEntry* find_periodic_parent(uint32_t max_increment_count) const;
-  /// Returns the directories of the checkpoints that have failed or expired, except what a restore needs.
-  [[nodiscard]] std::vector<std::string> list_obsolete_directories(const std::string& restore_location = {}) const;
+  /// Returns the checkpoints that have failed or expired, except those that another entry needs.
+  [[nodiscard]] std::vector<CatalogEntry> list_obsolete_entries() const;
 
   /// Call it after decoding. Earlier releases kept a restored checkpoint only in `latest_directory`.
   void add_latest_entry();
@@ -92,15 +108,24 @@ struct CheckpointCatalog {
   void record_start(const std::string& directory);
   /// Nullopt ends the work on the periodic checkpoint in `directory`. Does nothing once a later one has begun.
   void record_heartbeat(const std::string& directory, std::optional<uint64_t> count);
-  /// Precedes the temporary checkpoint of a rollback, so that the managers remove it if the command is interrupted.
-  void record_temporary(const std::string& directory, ClusterId cluster_id, int64_t unix_time_s);
+  /// Precedes the verification of a restore, and keeps `chain`, a checkpoint and its ancestors, from expiring until
+  /// another cluster saves one. The managers then remove `directory`, in which a rollback may write a checkpoint.
+  /// Returns kConflict, and changes nothing, if they are removing one of `chain`.
+  [[nodiscard]] Status record_hold(const std::string& directory, ClusterId cluster_id, int64_t unix_time_s,
+                                   std::span<const CatalogEntry> chain);
+  /// Ends a hold whose restore has failed.
+  void release_hold(const std::string& directory);
+  /// Lists the members of `chain` that are not listed yet, once a restore has verified them.
+  void record_verified(std::span<const CatalogEntry> chain);
+  /// Forgets an expired checkpoint whose files are gone, or lists it again if they have a pin.
+  void record_removal(const RemovalOutcome& outcome);
   void record_failure(const std::string& directory, const std::string& error);
   /// Adds a manual checkpoint, or ends a periodic one, which expires all earlier periodic ones but the retained.
   /// Returns kConflict, and changes nothing, if some range is only on servers that were released since it began, or
   /// if the parent has expired.
   [[nodiscard]] Status record_saved(const std::string& directory, CheckpointOrigin origin, const Manifest& manifest,
                                     bool is_shared, std::span<const RetentionRule> retention = {});
-  /// Returns kNotFound unless a saved checkpoint has `directory`.
+  /// Applies to all entries of the checkpoint. Returns kNotFound unless a saved one has `directory`.
   [[nodiscard]] Status record_pin(const std::string& directory, bool is_pinned);
   /// `directory` is empty after the restore of an empty model. Marks the checkpoints that are no ancestors as undone.
   void record_restored(const std::string& directory, CheckpointId id, int64_t unix_time_s);
@@ -110,6 +135,9 @@ struct CheckpointCatalog {
  private:
   void limit_size();
 };
+
+/// Returns a saved entry without holders.
+CatalogEntry make_saved_entry(const std::string& directory, CheckpointOrigin origin, const Manifest& manifest);
 
 /// A call to any manager, after the conventions of wire/manager_messages.h.
 struct CatalogRequest {

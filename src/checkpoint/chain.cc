@@ -15,11 +15,30 @@ CheckpointChain::CheckpointChain(std::string location, FileOpener open_file, std
 
 Manifest CheckpointChain::read_manifest(const std::string& location) const {
   const StoredFile file{location, std::string(kManifestName)};
-  return decode_manifest_file(read_all_bytes(open_file_(file)), file.get_path());
+  return read_manifest_file(open_file_(file), file.get_path());
+}
+
+std::string CheckpointChain::locate_copied_ancestor(const std::string& location, CheckpointId ancestor) {
+  return fmt::format("{}/ancestor-{:016x}", location, to_underlying(ancestor));
+}
+
+std::optional<CheckpointChain::Checkpoint> CheckpointChain::try_read_checkpoint(const std::string& location,
+                                                                                CheckpointId id) const try {
+  Manifest manifest = read_manifest(location);
+  return manifest.id == id ? std::optional(Checkpoint{location, std::move(manifest)}) : std::nullopt;
+} catch (const Error& error) {
+  if (error.get_code() != StatusCode::kNotFound) throw;
+  return std::nullopt;
 }
 
 CheckpointChain::Checkpoint CheckpointChain::read_parent(const Checkpoint& child) const {
   const CheckpointParent& parent = child.manifest.parent.value();
+  // The ancestors of a gathered checkpoint are in its directory, beside each other.
+  const bool is_copied_ancestor = child.location.ends_with(locate_copied_ancestor("", child.manifest.id));
+  if (&child == &own_ || is_copied_ancestor) {
+    const std::string root = child.location.substr(0, is_copied_ancestor ? child.location.rfind('/') : SIZE_MAX);
+    if (auto copy = try_read_checkpoint(locate_copied_ancestor(root, parent.id), parent.id)) return *std::move(copy);
+  }
   const std::string location = parent.resolve_location(child.location);
   try {
     return {location, read_manifest(location)};
@@ -52,6 +71,12 @@ const std::vector<CheckpointChain::Checkpoint>& CheckpointChain::get_ancestors()
   // Other threads may be reading the empty list of a whole checkpoint.
   if (!ancestors.empty()) ancestors_ = std::move(ancestors);
   return ancestors_;
+}
+
+std::vector<CheckpointChain::Checkpoint> CheckpointChain::list_checkpoints() const {
+  std::vector checkpoints{own_};
+  std::ranges::copy(get_ancestors(), std::back_inserter(checkpoints));
+  return checkpoints;
 }
 
 RangeReader CheckpointChain::open_file(const Checkpoint& checkpoint, const RangeFile& file) const {

@@ -12,6 +12,14 @@ class CheckpointChain {
  public:
   using FileOpener = std::function<ByteSource(const StoredFile&)>;
 
+  struct Checkpoint {
+    std::string location;
+    Manifest manifest;
+  };
+
+  /// Returns where a copy at `location` has its own copy of an ancestor.
+  static std::string locate_copied_ancestor(const std::string& location, CheckpointId ancestor);
+
   /// Reads the manifest at `location`, unless it is given. The ancestors' manifests are read when they are first
   /// needed.
   CheckpointChain(std::string location, FileOpener open_file, std::optional<Manifest> manifest = {});
@@ -19,6 +27,8 @@ class CheckpointChain {
   [[nodiscard]] const Manifest& get_manifest() const { return own_.manifest; }
   /// Throws unless the manifest of every ancestor is in place.
   void check_ancestors() const { std::ignore = get_ancestors(); }
+  /// Returns the checkpoint, and then its ancestors, of which the last is whole. Throws as check_ancestors() does.
+  [[nodiscard]] std::vector<Checkpoint> list_checkpoints() const;
 
   /// Verifies one copy of a range, without the ancestors. Only RangeReader::read_changes() works for an increment.
   [[nodiscard]] RangeReader open_own_copy(const RangeFile& file) const { return open_file(own_, file); }
@@ -30,12 +40,8 @@ class CheckpointChain {
   [[nodiscard]] RangeReader add_ancestors(RangeReader reader) const;
 
  private:
-  struct Checkpoint {
-    std::string location;
-    Manifest manifest;
-  };
-
   [[nodiscard]] Manifest read_manifest(const std::string& location) const;
+  [[nodiscard]] std::optional<Checkpoint> try_read_checkpoint(const std::string& location, CheckpointId id) const;
   [[nodiscard]] Checkpoint read_parent(const Checkpoint& child) const;
   [[nodiscard]] const std::vector<Checkpoint>& get_ancestors() const;
   [[nodiscard]] RangeReader open_file(const Checkpoint& checkpoint, const RangeFile& file) const;

@@ -112,7 +112,7 @@ CheckpointCoordinator::CheckpointCoordinator(Transport& transport, const std::ve
                 [this](const ClusterMap& map) {
                   if (router_) router_->update_map(map);
                 }),
-      manifest_{CheckpointId{transport.generate_random()}, options_.unix_time_s},
+      manifest_{CheckpointId{transport.generate_random()}},
       tick_timer_(transport, [this] { handle_tick(); }) {
   manifest_.source.manager_addresses = manager_addresses;
   managers_.start_call<OpenSessionResponse>(OpenSessionRequest{},
@@ -122,6 +122,9 @@ CheckpointCoordinator::CheckpointCoordinator(Transport& transport, const std::ve
 void CheckpointCoordinator::start_scan(const OpenSessionResponse& response) {
   const Status status = response.status.is_ok() ? validate_successor_map({}, response.map) : response.status;
   if (!status.is_ok()) return finish_attempt(status);
+  if (options_.cluster_id.value_or(response.map.cluster_id) != response.map.cluster_id)
+    return finish_attempt({StatusCode::kWrongCluster, "a restore has replaced the model since the checkpoint began"});
+  options_.cluster_id = response.map.cluster_id;
   scan_map_ = response.map;
   router_ = std::make_unique<Router>(
       transport_, scan_map_, RouterOptions{.managers = &managers_, .handle_failure = [this](const Status& failure) {
@@ -219,6 +222,7 @@ void CheckpointCoordinator::finish_phase() {
 
 void CheckpointCoordinator::start_cut(const Status& status) {
   if (!status.is_ok()) return finish_attempt(status);
+  if (options_.read_unix_time_s) manifest_.unix_time_s = options_.read_unix_time_s();
   barrier_ = std::make_unique<BarrierCall>(*router_, continue_with_phase(CheckpointPhase::kStop));
   barrier_->start();
 }

@@ -15,13 +15,14 @@ namespace chainps {
 struct CheckpointOptions {
   std::string directory;   // As the servers see it.
   bool is_shared = false;  // All servers see one directory, so only the head writes a range. Otherwise all members do.
-  int64_t unix_time_s = 0;
+  std::function<int64_t()> read_unix_time_s;  // Optional.
   /// Runs, if set, once the range files are synced. An error aborts the attempt.
   std::function<Status(const ClusterMap&, const Manifest&)> check_files;
   std::function<void()> before_publication;  // Runs, if set, once only the manifest remains to be written.
   std::optional<CheckpointParent> parent;    // Each replica that knows its changes since then writes only those.
   /// The range files are not durable, and need not reach a disk. Invariant: the catalog lists no such checkpoint.
   bool is_volatile = false;
+  std::optional<ClusterId> cluster_id;  // Another cluster fails the attempt with kWrongCluster.
 };
 
 /// One attempt to write a checkpoint that holds whole pushes, while training continues:
@@ -44,6 +45,8 @@ class CheckpointCoordinator {
   /// after the scan, or that a table was dropped during the cut.
   [[nodiscard]] const std::optional<Status>& get_outcome() const { return outcome_; }
   [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
+  /// Nullopt until a manager has answered.
+  [[nodiscard]] std::optional<ClusterId> get_cluster_id() const { return options_.cluster_id; }
   /// Changes while the attempt makes progress.
   [[nodiscard]] uint64_t get_progress() const;
   [[nodiscard]] const ManagerCaller& get_managers() const { return managers_; }

@@ -12,7 +12,16 @@ namespace chainps {
 namespace {
 
 constexpr std::string_view kRangeFilePrefix = "range-";
-constexpr std::string_view kRangeFileSuffix = ".chainps";
+constexpr std::string_view kPinFilePrefix = "pin-";
+constexpr std::string_view kFileSuffix = ".chainps";
+
+std::optional<CheckpointId> parse_file_name(const std::string& name, std::string_view prefix) {
+  uint64_t id = 0;
+  const bool is_valid = name.starts_with(prefix) && name.ends_with(kFileSuffix) &&
+                        name.find_first_of(std::string_view("/\0", 2)) == std::string::npos &&
+                        std::from_chars(&name[prefix.size()], &name.back(), id, 16).ec == std::errc{};
+  return is_valid ? std::optional(CheckpointId{id}) : std::nullopt;
+}
 
 /// Returns `location` up to and including its last slash.
 std::string get_parent_prefix(const std::string& location) { return location.substr(0, location.rfind('/') + 1); }
@@ -65,15 +74,19 @@ uint64_t Manifest::count_bytes() const {
 
 std::string get_range_file_name(CheckpointId checkpoint, const RangeFile& file) {
   return fmt::format("{}{:016x}-{}-{:016x}{}", kRangeFilePrefix, to_underlying(checkpoint), to_underlying(file.range),
-                     to_underlying(file.server), kRangeFileSuffix);
+                     to_underlying(file.server), kFileSuffix);
 }
 
 std::optional<CheckpointId> parse_range_file_name(const std::string& name) {
-  uint64_t id = 0;
-  const bool is_valid = name.starts_with(kRangeFilePrefix) && name.ends_with(kRangeFileSuffix) &&
-                        name.find_first_of(std::string_view("/\0", 2)) == std::string::npos &&
-                        std::from_chars(&name[kRangeFilePrefix.size()], &name.back(), id, 16).ec == std::errc{};
-  return is_valid ? std::optional(CheckpointId{id}) : std::nullopt;
+  return parse_file_name(name, kRangeFilePrefix);
+}
+
+std::string get_pin_file_name(CheckpointId pinned) {
+  return fmt::format("{}{:016x}{}", kPinFilePrefix, to_underlying(pinned), kFileSuffix);
+}
+
+std::optional<CheckpointId> parse_pin_file_name(const std::string& name) {
+  return parse_file_name(name, kPinFilePrefix);
 }
 
 size_t count_ranges_with_file(CheckpointId checkpoint, const std::vector<std::string>& names) {
@@ -91,9 +104,22 @@ bool is_temporary_manifest_name(std::string_view name) {
 Buffer encode_manifest_file(const Manifest& manifest) { return encode_record_file(encode_message(manifest)); }
 
 Manifest decode_manifest_file(Buffer content, std::string_view path) {
+  return read_manifest_file([&](uint64_t /*offset*/) { return std::exchange(content, {}); }, path);
+}
+
+Manifest read_manifest_file(const ByteSource& source, std::string_view path) {
   RecordReader reader;
-  reader.supply_bytes(std::move(content));
-  std::optional<Manifest> manifest = reader.read_message<Manifest>();
+  std::optional<Manifest> manifest;
+  for (uint64_t offset = 0; reader.get_status().is_ok();) {
+    Buffer bytes = source(offset);
+    if (bytes.empty()) break;
+    offset += bytes.size();
+    reader.supply_bytes(std::move(bytes));
+    const std::optional<Buffer> frame = reader.read_frame();
+    if (!frame) continue;
+    manifest = decode_message<Manifest>(*frame, reader.get_format_version());
+    break;
+  }
   const Status status = manifest ? validate_manifest(*manifest) : reader.get_status();
   if (!status.is_ok()) throw_error(status.code, "{}: {}", path, status.message);
   if (!manifest)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -10,6 +11,9 @@
 #include "wire/request.h"
 
 namespace chainps {
+
+/// Returns some of a file's bytes at `offset`, and none at its end.
+using ByteSource = std::function<Buffer(uint64_t offset)>;
 
 /// Random. Each attempt to write a checkpoint has its own.
 enum class CheckpointId : uint64_t {};
@@ -71,7 +75,7 @@ struct CheckpointParent {
 struct Manifest {
   static constexpr FrameType kType = FrameType::kCheckpointManifest;
   CheckpointId id{};
-  int64_t unix_time_s = 0;  // The checkpoint holds every push that was acknowledged before it.
+  int64_t unix_time_s = 0;  // The start of the cut, which includes every push that was acknowledged before it.
   std::vector<TableRecord> tables;
   std::vector<WorkerCommit> cut;
   std::vector<std::vector<RangeFile>> ranges;  // The copies of each range, in ring order.
@@ -92,6 +96,10 @@ std::string get_range_file_name(CheckpointId checkpoint, const RangeFile& file);
 std::optional<CheckpointId> parse_range_file_name(const std::string& name);
 /// Returns the number of ranges of `checkpoint` that have a file among `names`.
 size_t count_ranges_with_file(CheckpointId checkpoint, const std::vector<std::string>& names);
+/// The name of a file that keeps the checkpoint in its directory from being removed, because `pinned` needs it.
+std::string get_pin_file_name(CheckpointId pinned);
+/// Returns nullopt unless `name` is a result of get_pin_file_name().
+std::optional<CheckpointId> parse_pin_file_name(const std::string& name);
 /// Whether `name` is that of the temporary file which an interrupted write of the manifest leaves.
 bool is_temporary_manifest_name(std::string_view name);
 
@@ -99,5 +107,7 @@ Status validate_manifest(const Manifest& manifest);
 Buffer encode_manifest_file(const Manifest& manifest);
 /// Throws an Error that names `path` unless `content` is a valid manifest.
 Manifest decode_manifest_file(Buffer content, std::string_view path);
+/// Likewise, and reads no further than the manifest's record, whatever the size of the file.
+Manifest read_manifest_file(const ByteSource& source, std::string_view path);
 
 }  // namespace chainps

@@ -64,10 +64,18 @@ struct ReadFileRequest {
   bool omits_bytes = false;  // The response has only the status of the read.
 };
 
-/// Removes a checkpoint's files, then its directory if that is empty.
+/// Removes a checkpoint's files, then its directory if that is empty. Fails with kConflict if that has a pin file.
 struct RemoveCheckpointRequest {
   static constexpr FrameType kType = FrameType::kRemoveCheckpointRequest;
   std::string directory;
+};
+
+/// Creates or removes the pin file of `pinned` in the directory of that checkpoint or an ancestor. Since version 5.
+struct PinFileRequest {
+  static constexpr FrameType kType = FrameType::kPinFileRequest;
+  std::string directory;
+  CheckpointId pinned{};
+  bool is_pinned = false;
 };
 
 struct ListFilesRequest {
@@ -93,7 +101,7 @@ struct FileResponse {
   Status status;
   bool is_done = false;  // Until then, repeat the request.
   std::vector<std::byte> bytes;
-  std::vector<std::string> names;  // ListFilesRequest: the manifest and the range files, sorted.
+  std::vector<std::string> names;  // ListFilesRequest: the manifest, the pin files and the range files, sorted.
   uint64_t progress_bytes = 0;     // KeepFileRequest: read or downloaded so far.
 };
 

@@ -216,13 +216,6 @@ class RangeReplay {
 
 }  // namespace
 
-Buffer read_all_bytes(const ByteSource& source) {
-  std::vector<std::byte> content;
-  for (Buffer bytes; !(bytes = source(content.size())).empty();)
-    content.insert(content.end(), bytes.data(), bytes.data() + bytes.size());
-  return Buffer::copy_from(content);
-}
-
 RangeReader::RangeReader(const Manifest& manifest, const RangeFile& file, ByteSource source)
     : manifest_(manifest), file_(file), source_(std::move(source)) {
   bool is_stopped = false;

@@ -11,10 +11,6 @@
 
 namespace chainps {
 
-/// Returns some of the file's bytes at `offset`, and none at its end.
-using ByteSource = std::function<Buffer(uint64_t offset)>;
-Buffer read_all_bytes(const ByteSource& source);
-
 /// Receives consecutive records of one table: each an 8-byte id, the values and the optimizer state.
 using RecordSink = std::function<void(const TableRecord& table, std::span<const std::byte> records)>;
 using ChangeSink = std::function<void(const TableRecord& table, std::span<const std::byte> records,

@@ -6,7 +6,9 @@
 namespace chainps {
 namespace {
 
-bool is_checkpoint_file_name(const std::string& name) { return name == kManifestName || parse_range_file_name(name); }
+bool is_checkpoint_file_name(const std::string& name) {
+  return name == kManifestName || parse_range_file_name(name) || parse_pin_file_name(name);
+}
 
 }  // namespace
 
@@ -16,8 +18,16 @@ CheckpointService::CheckpointService(CheckpointContext context)
 }
 
 bool CheckpointService::try_handle_frame(ConnectionId connection, const Buffer& frame) {
-  const auto handler = [&](auto& message) { this->handle_message(connection, message); };
-  return dispatch_message<CheckpointRequest, ReadFileRequest, RemoveCheckpointRequest, ListFilesRequest,
+  const auto handler = [&]<class Request>(Request& request) {
+    // Invariant: a request reaches only files with the names of a checkpoint's. A null character would end the path
+    // before that name.
+    if (request.directory.find('\0') == std::string::npos) return this->handle_message(connection, request);
+    using Response = std::conditional_t<std::is_same_v<Request, CheckpointRequest>, CheckpointResponse, FileResponse>;
+    const Status status =
+        make_status(StatusCode::kInvalidArgument, "the directory {:?} has a null character", request.directory);
+    context_.transport.send_frame(connection, encode_message(Response{status}));
+  };
+  return dispatch_message<CheckpointRequest, ReadFileRequest, RemoveCheckpointRequest, PinFileRequest, ListFilesRequest,
                           KeepFileRequest>(frame, handler);
 }
 
@@ -57,7 +67,7 @@ CheckpointResponse CheckpointService::answer_request(ConnectionId connection, Ch
 }
 
 bool CheckpointService::check_file_name(ConnectionId connection, const StoredFile& file) {
-  if (is_checkpoint_file_name(file.name) && file.location.find('\0') == std::string::npos) return true;
+  if (is_checkpoint_file_name(file.name)) return true;
   const Status status = make_status(StatusCode::kInvalidArgument, "{:?} is not a checkpoint's file", file.name);
   context_.transport.send_frame(connection, encode_message(FileResponse{status}));
   return false;
@@ -88,9 +98,29 @@ void CheckpointService::handle_message(ConnectionId connection, const ReadFileRe
   open_file.input->read_bytes(send_response);
 }
 
+void CheckpointService::handle_message(ConnectionId connection, const PinFileRequest& request) {
+  const StoredFile file{request.directory, get_pin_file_name(request.pinned)};
+  if (request.is_pinned) {
+    constexpr std::string_view kContent = "Written by 'chainps checkpoints pin'.\n";
+    const auto send_response = [this, connection](const Status& status) {
+      context_.transport.send_frame(connection, encode_message(FileResponse{status, /*is_done=*/true}));
+    };
+    return store_->publish_file(file, Buffer::copy_from(std::as_bytes(std::span(kContent))), send_response);
+  }
+  store_->list_files(file.location, [this, connection, file](const Status& status, const auto& names) {
+    const bool is_present = contains_value(names, file.name);
+    if (is_present) store_->remove_file(file);
+    context_.transport.send_frame(connection, encode_message(FileResponse{status, !is_present}));
+  });
+}
+
 // The manifest goes first, so that an interrupted removal leaves nothing that looks like a checkpoint.
 void CheckpointService::handle_message(ConnectionId connection, const RemoveCheckpointRequest& request) {
   const auto remove_files = [this, connection, request](const Status& status, std::vector<std::string> names) {
+    if (std::ranges::any_of(names, [](const auto& name) { return parse_pin_file_name(name).has_value(); })) {
+      const Status refusal = make_status(StatusCode::kConflict, "{:?} has a pin file", request.directory);
+      return context_.transport.send_frame(connection, encode_message(FileResponse{refusal}));
+    }
     const bool has_manifest = std::ranges::binary_search(names, kManifestName);
     std::erase_if(names, [&](const auto& name) {
       return has_manifest ? name != kManifestName : !parse_range_file_name(name) && !is_temporary_manifest_name(name);

@@ -27,6 +27,7 @@ class CheckpointService final : public NodeService {
   void handle_message(ConnectionId connection, CheckpointRequest& request);
   void handle_message(ConnectionId connection, const ReadFileRequest& request);
   void handle_message(ConnectionId connection, const RemoveCheckpointRequest& request);
+  void handle_message(ConnectionId connection, const PinFileRequest& request);
   void handle_message(ConnectionId connection, const ListFilesRequest& request);
   void handle_message(ConnectionId connection, const KeepFileRequest& request);
   /// Answers with an error, and returns false, unless `file` can be part of a checkpoint.

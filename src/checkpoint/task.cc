@@ -16,6 +16,9 @@ constexpr Duration kAssignmentRetryDelay = 5ms;
 // the pushes, so it takes smaller steps, and pauses for the bytes that it has written (journal/serving.md).
 constexpr size_t kPacedChunkDivisor = 4;
 constexpr Duration kPacedDelayPerKiB = 8us;
+
+/// No increment names it as its parent.
+CheckpointId get_unconfirmed_mark(CheckpointId checkpoint) { return CheckpointId{~to_underlying(checkpoint)}; }
 }  // namespace
 
 CheckpointTask::CheckpointTask(const CheckpointContext& context, CheckpointStore& store, CheckpointRequest request)
@@ -26,13 +29,28 @@ CheckpointTask::CheckpointTask(const CheckpointContext& context, CheckpointStore
       step_timer_(context.transport, [this] { take_step(); }) {}
 
 void CheckpointTask::start() {
-  // A member that writes no file may be the head at the next checkpoint. No stop mark precedes the start of a task.
-  for (const RangeConfig& range : context_.node.get_map().ranges) {
-    if (RangeLog* log = find_log({range.id, range.arc})) add_checkpoint_mark(*log, request_.id);
-  }
+  // A member that writes no file may be the head at the next checkpoint.
+  for (RangeLog* log : list_logs()) add_checkpoint_mark(*log, get_unconfirmed_mark(request_.id));
   store_.list_files(request_.directory, [weak = weak_from_this()](const Status& status, const auto& names) {
     if (const auto self = weak.lock()) self->check_directory(status, names);
   });
+}
+
+// Invariant: a mark precedes the stop marks of its checkpoint. The first request may arrive after the checkpoint has
+// been saved without this server, but the coordinator sends kStop only to the tasks that have answered before the cut.
+void CheckpointTask::confirm_marks() {
+  for (RangeLog* log : list_logs()) {
+    log->get_state().tables.get_changes().rename_mark(to_underlying(get_unconfirmed_mark(request_.id)),
+                                                      to_underlying(request_.id));
+  }
+}
+
+std::vector<RangeLog*> CheckpointTask::list_logs() const {
+  std::vector<RangeLog*> logs;
+  for (const RangeConfig& range : context_.node.get_map().ranges) {
+    if (RangeLog* log = find_log({range.id, range.arc})) logs.push_back(log);
+  }
+  return logs;
 }
 
 void CheckpointTask::check_directory(const Status& status, const std::vector<std::string>& names) {
@@ -143,6 +161,7 @@ CheckpointResponse CheckpointTask::answer_request(CheckpointRequest request) {
   }
   if (request.phase > request_.phase && request.ranges.size() == request_.ranges.size() && is_done()) {
     request_ = std::move(request);
+    if (request_.phase == CheckpointPhase::kStop) confirm_marks();
     if (request_.phase < CheckpointPhase::kSeal) {
       start_phase();
     } else {
@@ -196,7 +215,30 @@ void CheckpointTask::add_results(CheckpointResponse& response) const {
 void CheckpointTask::add_manifest_part(const std::vector<std::byte>& part) {
   if (manifest_file_.size() >= request_.manifest_byte_count) return;
   manifest_file_.insert(manifest_file_.end(), part.begin(), part.end());
-  if (manifest_file_.size() == request_.manifest_byte_count) publish_manifest();
+  if (manifest_file_.size() != request_.manifest_byte_count) return;
+  if (!request_.directory.starts_with("s3://")) return publish_manifest();
+  store_.list_files(request_.directory, [weak = weak_from_this()](const Status& status, const auto& names) {
+    const auto self = weak.lock();
+    if (!self) return;
+    self->status_ = status.is_ok() ? self->check_objects(names) : status;
+    if (self->status_.is_ok()) self->publish_manifest();
+  });
+}
+
+// Invariant: a manifest in an object store names only objects that its writer has seen there. The servers may have
+// different endpoints. A shared file system may list from a cache, so there the coordinator has the servers open a
+// file.
+Status CheckpointTask::check_objects(const std::vector<std::string>& names) const try {
+  const Manifest manifest = decode_manifest_file(Buffer::copy_from(manifest_file_), kManifestName);
+  for (const RangeFile& file : manifest.ranges | std::views::join) {
+    if (std::ranges::binary_search(names, get_range_file_name(manifest.id, file))) continue;
+    return make_status(StatusCode::kIoError,
+                       "it does not see the object that server {:?} wrote to {:?}; all servers must use the same store",
+                       file.server_name, request_.directory);
+  }
+  return {};
+} catch (const Error& error) {
+  return error.get_status();
 }
 
 // Invariant: an attempt never replaces or removes a manifest, and removes another attempt's files only once its own

@@ -46,6 +46,7 @@ class CheckpointTask : public std::enable_shared_from_this<CheckpointTask> {
 
  private:
   void check_directory(const Status& status, const std::vector<std::string>& names);
+  void confirm_marks();
   void take_step();
   /// Returns whether the range has finished the current phase.
   bool advance_range(size_t index);
@@ -54,11 +55,14 @@ class CheckpointTask : public std::enable_shared_from_this<CheckpointTask> {
   void assign_ranges(std::vector<RangeAssignment> ranges);
   void remove_file(size_t index);
   void add_manifest_part(const std::vector<std::byte>& part);
+  [[nodiscard]] Status check_objects(const std::vector<std::string>& names) const;
   void publish_manifest();
   void add_results(CheckpointResponse& response) const;
 
   /// Returns null unless this thread is a member of the range, which has not been split.
   [[nodiscard]] RangeLog* find_log(const RangeAssignment& assignment) const;
+  /// Returns the logs of all ranges of which this thread is a member.
+  [[nodiscard]] std::vector<RangeLog*> list_logs() const;
   [[nodiscard]] RangeFile describe_file(size_t index) const;
   [[nodiscard]] StoredFile locate_file(std::string_view name) const;
   [[nodiscard]] bool is_paced() const { return request_.is_volatile && request_.parent; }

@@ -22,6 +22,8 @@ class CheckpointDirectory {
     return path_ / get_range_file_name(get_manifest().id, file);
   }
 
+  [[nodiscard]] std::vector<CheckpointChain::Checkpoint> list_chain() const { return chain_->list_checkpoints(); }
+
   // These two do not open the parent of an increment.
   [[nodiscard]] RangeReader open_own_copy(const RangeFile& file) const { return chain_->open_own_copy(file); }
   [[nodiscard]] RangeReader open_own_file(size_t range_index) const { return chain_->open_own_file(range_index); }

@@ -9,86 +9,13 @@
 
 #include "base/containers.h"
 #include "base/error.h"
-#include "checkpoint/messages.h"
 #include "checkpoint_tools/directory.h"
-#include "client/blocking_calls.h"
+#include "checkpoint_tools/file_client.h"
 #include "os/direct_file.h"
 #include "os/location.h"
-#include "os/polling.h"
-#include "wire/admin_messages.h"
 
 namespace chainps {
 namespace {
-
-/// A connection to one server's CheckpointService.
-class FileClient final : private ConnectionHandler {
- public:
-  FileClient(EventLoop& loop, const ServerInfo& server, Duration timeout)
-      : loop_(loop),
-        server_(server),
-        timeout_(timeout),
-        connection_(loop.open_connection(make_endpoint(server), *this)) {}
-  ~FileClient() override { loop_.close_connection(connection_); }
-
-  void download_file(const ReadFileRequest& request, const std::function<void(std::span<const std::byte>)>& sink) {
-    for (FileResponse response; !response.is_done; sink(response.bytes))
-      response = call_server(encode_message(request));
-  }
-
-  std::vector<std::string> list_files(const std::string& directory) {
-    return call_server(encode_message(ListFilesRequest{directory})).names;
-  }
-
-  void start_read(const ReadFileRequest& request) { loop_.send_frame(connection_, encode_message(request)); }
-
-  Status wait_for_read(TimePoint deadline) try {
-    wait_for_response(deadline);
-    return {};
-  } catch (const Error& error) {
-    return error.get_status();
-  }
-
-  /// Returns an error if the server answers, but its files remain.
-  Status remove_checkpoint(const std::string& directory) {
-    const auto try_remove = [&] { return call_server(encode_message(RemoveCheckpointRequest{directory})).is_done; };
-    if (poll_until(try_remove, timeout_, 10ms)) return {};
-    return make_status(StatusCode::kIoError, "server {:?} cannot remove {:?}", server_.name, directory);
-  }
-
- private:
-  FileResponse call_server(Buffer request) {
-    loop_.send_frame(connection_, std::move(request));
-    return wait_for_response(loop_.get_time() + timeout_);
-  }
-
-  FileResponse wait_for_response(TimePoint deadline) {
-    while (!response_ && loop_.get_time() < deadline) loop_.run_iteration(deadline - loop_.get_time());
-    FileResponse response =
-        std::exchange(response_, {}).value_or(FileResponse{{StatusCode::kTimeout, "it does not answer"}});
-    if (!response.status.is_ok())
-      throw_error(response.status.code, "server {:?}: {}", server_.name, response.status.message);
-    return response;
-  }
-
-  void handle_frame(ConnectionId /*connection*/, Buffer frame) override {
-    response_ = decode_message<FileResponse>(frame);
-  }
-  void handle_close(ConnectionId /*connection*/, CloseReason /*reason*/) override {
-    response_ = FileResponse{{StatusCode::kUnavailable, "the connection failed"}};
-  }
-
-  EventLoop& loop_;
-  const ServerInfo& server_;
-  Duration timeout_;
-  ConnectionId connection_;
-  std::optional<FileResponse> response_;
-};
-
-std::vector<ServerInfo> list_reachable_servers(const ClusterFile& cluster, Duration timeout) {
-  std::vector<ServerInfo> servers = fetch_status(cluster, timeout).list_reachable_servers();
-  if (servers.empty()) throw_error(StatusCode::kUnavailable, "no server is reachable");
-  return servers;
-}
 
 /// Removes the copy unless it is intact.
 Status check_copy(const CheckpointDirectory& output, const RangeFile& file) try {
@@ -114,11 +41,9 @@ struct Downloader {
     std::string failure;
     for (const ServerInfo& server : servers) {
       try {
-        std::vector<std::byte> content;
-        FileClient(loop, server, timeout).download_file({directory, std::string(kManifestName)}, [&](auto bytes) {
-          content.insert(content.end(), bytes.begin(), bytes.end());
-        });
-        Manifest manifest = decode_manifest_file(Buffer::copy_from(content), kManifestName);
+        FileClient client(loop, server, timeout);
+        Manifest manifest =
+            read_manifest_file(client.open_file({directory, std::string(kManifestName)}), kManifestName);
         if (++server_counts[manifest.id] == 1) manifests.push_back(std::move(manifest));
       } catch (const Error& error) {
         failure = error.what();
@@ -196,34 +121,74 @@ Manifest download_manifest(const ClusterFile& cluster, const std::string& direct
       .front();
 }
 
+std::vector<CheckpointChain::Checkpoint> download_chain(const ClusterFile& cluster, const std::string& location,
+                                                        const std::optional<Manifest>& manifest, Duration timeout) {
+  if (manifest && !manifest->parent) return {{location, *manifest}};
+  EventLoop loop(cluster.read_credentials());
+  Status status;
+  for (const ServerInfo& server : list_reachable_servers(cluster, timeout)) {
+    try {
+      FileClient client(loop, server, std::min(timeout, kCheckpointSilenceTimeout));
+      const auto open_file = [&](const StoredFile& file) { return client.open_file({file.location, file.name}); };
+      std::vector chain = CheckpointChain(location, open_file, manifest).list_checkpoints();
+      for (const auto& [directory, member] : chain) {
+        if (count_ranges_with_file(member.id, client.list_files(directory)) < member.ranges.size())
+          throw_error(StatusCode::kNotFound, "server {:?} lacks files of checkpoint {:?}", server.name, directory);
+      }
+      return chain;
+    } catch (const Error& error) {
+      // The answer of a server tells more than the silence of another.
+      const bool is_silent = error.get_code() == StatusCode::kUnavailable || error.get_code() == StatusCode::kTimeout;
+      if (status.is_ok() || !is_silent) status = error.get_status();
+    }
+  }
+  throw Error(status);
+}
+
 Manifest gather_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory,
-                           const std::filesystem::path& output_directory, Duration timeout, bool is_volatile) {
-  const auto create_downloader = [&, servers = list_reachable_servers(cluster, timeout)] {
-    return Downloader{EventLoop(cluster.read_credentials()), servers, resolve_location(directory.native()), timeout,
-                      is_volatile};
+                           const std::filesystem::path& output_directory, Duration timeout, GatherMode mode) {
+  const std::string location = resolve_location(directory.native());
+  const auto create_downloader = [&, servers = list_reachable_servers(cluster, timeout)](const std::string& source) {
+    return Downloader{EventLoop(cluster.read_credentials()), servers, source, timeout,
+                      mode == GatherMode::kVolatileFiles};
   };
-  const std::vector<Manifest> manifests = create_downloader().download_newest_manifests();
+  const auto download_checkpoint = [&](const CheckpointChain::Checkpoint& source, const std::filesystem::path& path) {
+    std::filesystem::create_directories(path);
+    const CheckpointDirectory output(path, source.manifest);
+    output.process_ranges([&](const auto& take_index) {
+      Downloader downloader = create_downloader(source.location);
+      while (const auto index = take_index()) downloader.download_range(output, source.manifest.ranges[*index]);
+    });
+    const Buffer content = encode_manifest_file(source.manifest);
+    publish_file(path / kManifestName, {reinterpret_cast<const char*>(content.data()), content.size()},
+                 kPrivateFileMode);
+  };
+  const std::vector<Manifest> manifests = create_downloader(location).download_newest_manifests();
+  std::vector<CheckpointChain::Checkpoint> ancestors;
+  std::vector<std::filesystem::path> ancestor_paths;
+  if (mode == GatherMode::kBackup) {
+    ancestors = download_chain(cluster, location, manifests.front(), timeout);
+    ancestors.erase(ancestors.begin());
+    for (const auto& ancestor : ancestors)
+      ancestor_paths.emplace_back(CheckpointChain::locate_copied_ancestor(output_directory, ancestor.manifest.id));
+  }
   const FileDescriptor lock = lock_output_directory(output_directory, [&](const std::string& name) {
+    if (contains_value(ancestor_paths, output_directory / name)) return true;
     const std::optional<CheckpointId> id =
         name == kManifestName ? CheckpointDirectory(output_directory).get_manifest().id : parse_range_file_name(name);
     return id ? find_element(manifests, *id, &Manifest::id) != nullptr : is_temporary_manifest_name(name);
   });
+  // Invariant: the output has a manifest only once it restores without any other directory.
+  for (size_t index = 0; index < ancestors.size(); ++index)
+    download_checkpoint(ancestors[index], ancestor_paths[index]);
   for (size_t manifest_index = 0;; ++manifest_index) {
-    const Manifest& manifest = manifests[manifest_index];
-    const CheckpointDirectory output(output_directory, manifest);
     try {
-      output.process_ranges([&](const auto& take_index) {
-        Downloader downloader = create_downloader();
-        while (const auto index = take_index()) downloader.download_range(output, manifest.ranges[*index]);
-      });
+      download_checkpoint({location, manifests[manifest_index]}, output_directory);
+      return manifests[manifest_index];
     } catch (const Error& error) {
-      if (error.get_code() != StatusCode::kDataLoss || manifest_index + 1 == manifests.size()) throw;
-      continue;
+      if (error.get_code() != StatusCode::kDataLoss || !ancestors.empty() || manifest_index + 1 == manifests.size())
+        throw;
     }
-    const Buffer content = encode_manifest_file(manifest);
-    publish_file(output_directory / kManifestName, {reinterpret_cast<const char*>(content.data()), content.size()},
-                 kPrivateFileMode);
-    return manifest;
   }
 }
 
@@ -267,43 +232,43 @@ Status check_shared_directory(const ClusterFile& cluster, const ClusterMap& map,
   return result;
 }
 
-Status check_chain_files(const ClusterFile& cluster, const CheckpointCatalog& catalog, const CatalogEntry& entry,
-                         Duration timeout) {
-  EventLoop loop(cluster.read_credentials());
-  Status status;
-  for (const ServerInfo& server : list_reachable_servers(cluster, timeout)) {
-    try {
-      FileClient client(loop, server, kCheckpointSilenceTimeout);
-      for (const CatalogEntry* member : catalog.list_chain(entry)) {
-        if (!member->is_complete(client.list_files(member->directory)))
-          throw_error(StatusCode::kNotFound, "server {:?} lacks files of checkpoint {:?}", server.name,
-                      member->directory);
-      }
-      return {};
-    } catch (const Error& error) {
-      status = error.get_status();
-    }
-  }
-  return status;
+Status check_chain_files(const ClusterFile& cluster, const CatalogEntry& entry, Duration timeout) try {
+  if (download_chain(cluster, entry.directory, std::nullopt, timeout).front().manifest.id == entry.id) return {};
+  return {StatusCode::kDataLoss, "it has another checkpoint than the catalog lists"};
+} catch (const Error& error) {
+  return error.get_status();
 }
 
-void remove_checkpoints(const ClusterFile& cluster, std::vector<std::string> directories) {
-  EventLoop loop(cluster.read_credentials());
-  Status status;
-  for (const ServerInfo& server : list_reachable_servers(cluster, kCheckpointSilenceTimeout)) {
-    try {
-      if (std::ranges::all_of(directories, is_object_location)) status = {};  // This server replaces a failed one.
-      FileClient client(loop, server, kCheckpointSilenceTimeout);
-      for (const std::string& directory : directories) {
-        if (Status result = client.remove_checkpoint(directory); !result.is_ok()) status = std::move(result);
-      }
-      std::erase_if(directories, is_object_location);  // All servers see the same objects.
-      if (directories.empty()) break;
-    } catch (const Error& error) {
-      status = error.get_status();
-    }
+std::string find_listed_spelling(const CheckpointCatalog& catalog, const std::string& location, CheckpointId id) {
+  if (is_object_location(location) || find_element(catalog.checkpoints, location, &CatalogEntry::directory) != nullptr)
+    return location;
+  // Only the servers may have the directory.
+  std::error_code error;
+  const std::filesystem::path canonical_path = std::filesystem::weakly_canonical(location, error);
+  for (const CatalogEntry& entry : catalog.checkpoints) {
+    if (is_object_location(entry.directory) || (id != CheckpointId{} && entry.id != CheckpointId{} && entry.id != id))
+      continue;
+    if (std::filesystem::equivalent(location, entry.directory, error) ||
+        (!canonical_path.empty() && std::filesystem::weakly_canonical(entry.directory, error) == canonical_path))
+      return entry.directory;
   }
-  throw_if_error(status);
+  return location;
+}
+
+CatalogEntry find_saved_entry(const ClusterFile& cluster, const CheckpointCatalog& catalog, const std::string& location,
+                              Duration timeout) {
+  const std::string path = resolve_location(location);
+  const std::vector<CatalogEntry> entries = catalog.list_saved();
+  const CatalogEntry* entry = find_element(entries, find_listed_spelling(catalog, path), &CatalogEntry::directory);
+  try {
+    if (entry == nullptr)
+      entry = find_element(entries, download_manifest(cluster, path, timeout).id, &CatalogEntry::id);
+  } catch (const Error& error) {
+    if (error.get_code() != StatusCode::kNotFound) throw;
+  }
+  if (entry == nullptr)
+    throw_error(StatusCode::kNotFound, "the catalog has no checkpoint {:?}; see 'chainps checkpoints list'", path);
+  return *entry;
 }
 
 }  // namespace chainps

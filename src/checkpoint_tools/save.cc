@@ -4,7 +4,6 @@
 
 #include <thread>
 
-#include "base/containers.h"
 #include "checkpoint/coordinator.h"
 #include "checkpoint_tools/remote_files.h"
 #include "client/blocking_calls.h"
@@ -35,6 +34,7 @@ Manifest run_attempts(const ClusterFile& cluster, const std::filesystem::path& d
                       const std::stop_token& stop_token, CheckpointOptions options) {
   EventLoop loop(cluster.read_credentials());
   options.directory = resolve_location(directory.native());
+  options.read_unix_time_s = get_unix_time_s;
   options.is_shared = cluster.is_shared_location(options.directory);
   if (options.is_shared && !is_object_location(options.directory)) {
     options.check_files = [&](const ClusterMap& map, const Manifest& manifest) {
@@ -42,10 +42,11 @@ Manifest run_attempts(const ClusterFile& cluster, const std::filesystem::path& d
     };
   }
   for (TimePoint deadline = TimePoint::max();;) {
-    options.unix_time_s = get_unix_time_s();
     CheckpointCoordinator coordinator(loop, cluster.managers, options);
     const Status status = run_attempt(loop, coordinator, timeout, stop_token);
     if (status.is_ok()) return coordinator.get_manifest();
+    // Invariant: all attempts save one model. After a restore, the next would lack the pushes that preceded the call.
+    options.cluster_id = coordinator.get_cluster_id();
     if (status.code != StatusCode::kResourceExhausted) {
       deadline = std::min(deadline, loop.get_time() + timeout);
       if (status.code != StatusCode::kUnavailable || loop.get_time() >= deadline) throw Error(status);
@@ -101,11 +102,10 @@ CheckpointParent find_parent(const ClusterFile& cluster, const std::string& loca
                 directory);
   }
   const CheckpointCatalog catalog = call_manager<CatalogResponse>(cluster, CatalogRequest{}, timeout).catalog;
-  const CatalogEntry* entry = find_element(catalog.checkpoints, path, &CatalogEntry::directory);
-  if (entry == nullptr || !entry->is_saved())
-    throw_error(StatusCode::kNotFound, "the catalog has no checkpoint {:?}; see 'chainps checkpoints list'", path);
-  throw_if_error(check_chain_files(cluster, catalog, *entry, timeout));
-  return {entry->id, path};
+  const CatalogEntry entry = find_saved_entry(cluster, catalog, path, timeout);
+  if (const Status status = check_chain_files(cluster, entry, timeout); !status.is_ok())
+    throw_error(status.code, "the parent {:?} lacks files: {}", entry.directory, status.message);
+  return {entry.id, entry.directory};
 }
 
 std::filesystem::path make_automatic_checkpoint_path(const ClusterFile& cluster) {

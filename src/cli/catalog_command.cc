@@ -1,13 +1,15 @@
 #include <nlohmann/json.hpp>
 
+#include "base/containers.h"
 #include "base/text.h"
 #include "checkpoint/catalog.h"
 #include "checkpoint/file_calls.h"
+#include "checkpoint_tools/remote_files.h"
+#include "checkpoint_tools/removal.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/text_table.h"
 #include "client/blocking_calls.h"
-#include "os/location.h"
 #include "os/unix_time.h"
 
 namespace chainps {
@@ -36,10 +38,16 @@ FileStates survey_checkpoints(const ClusterFile& cluster, const CheckpointCatalo
       has_answer = has_answer || call->response.status.is_ok();
       names.insert(names.end(), call->response.names.begin(), call->response.names.end());
     }
-    // A parent precedes its increments.
-    const std::vector<const CatalogEntry*> chain = catalog.list_chain(entry);
-    const bool is_complete = entry.is_complete(names) &&
-                             (chain.size() == 1 || !chain[1]->is_saved() || states[chain[1]->directory] == "present");
+    std::erase_if(names, [](const std::string& name) { return parse_pin_file_name(name).has_value(); });
+    const auto has_ancestors = [&] {
+      // A parent precedes its increments. Only the manifests tell which of several copies an increment builds on.
+      const CatalogEntry* parent = find_element(entries, entry.parent, &CatalogEntry::id);
+      if (parent == nullptr || std::ranges::count(entries, entry.parent, &CatalogEntry::id) > 1 ||
+          entry.origin == CheckpointOrigin::kRestored || states[parent->directory] != "present")
+        return check_chain_files(cluster, entry, timeout).is_ok();
+      return true;
+    };
+    const bool is_complete = entry.is_complete(names) && (entry.parent == CheckpointId{} || has_ancestors());
     if (!has_answer) {
       states[entry.directory] = "unknown";
     } else if (is_complete) {
@@ -92,11 +100,10 @@ std::string format_catalog_text(const CheckpointCatalog& catalog, const FileStat
 void add_pin_command(CLI::App& group, const std::string& name, const std::string& description, bool is_pinned) {
   const auto directory = std::make_shared<std::string>();
   const auto send_request = [directory, is_pinned](const ClusterArguments& arguments) {
-    const CatalogRequest request{.directory = resolve_location(*directory), .is_pinned = is_pinned};
-    call_manager<CatalogResponse>(ClusterFile::read(arguments.cluster_file), request, arguments.timeout);
+    set_checkpoint_pin(ClusterFile::read(arguments.cluster_file), *directory, is_pinned, arguments.timeout);
   };
   add_cluster_command(group, name, description, send_request)
-      .add_option("checkpoint", *directory, "Its location, as 'checkpoints list' shows it")
+      .add_option("checkpoint", *directory, "Its location")
       ->type_name("DIR|URL")
       ->required();
 }

@@ -96,7 +96,7 @@ void add_restore_command(CLI::App& app) {
 }
 
 /// `target` is a directory, or the minimum age of a checkpoint in the catalog.
-std::string find_rollback_location(const ClusterFile& cluster, const std::string& target, Duration timeout) {
+CatalogEntry find_rollback_entry(const ClusterFile& cluster, const std::string& target, Duration timeout) {
   const int64_t age_s = parse_duration_s(target);
   if (age_s == 0 && target.find_first_of("0123456789") == 0 &&
       target.find_first_not_of("0123456789.smhd") == std::string::npos) {
@@ -104,8 +104,9 @@ std::string find_rollback_location(const ClusterFile& cluster, const std::string
                 "--to must be a positive integer with one of the units s, m, h and d, or a path such as ./{}, got {:?}",
                 target, target);
   }
-  if (age_s == 0) return target;
-  const int64_t unix_time_s = get_unix_time_s() - age_s;
+  if (age_s == 0) return {target};
+  // The times are rounded down, so a checkpoint of the next second may be younger than the age.
+  const int64_t unix_time_s = get_unix_time_s() - age_s - 1;
   std::vector<CatalogEntry> entries =
       call_manager<CatalogResponse>(cluster, CatalogRequest{}, timeout).catalog.list_saved();
   std::erase_if(entries, [&](const CatalogEntry& entry) {
@@ -117,7 +118,7 @@ std::string find_rollback_location(const ClusterFile& cluster, const std::string
         "no checkpoint of this model is from {} or earlier; see 'chainps checkpoints list' and checkpoint_retention",
         format_unix_time(unix_time_s));
   }
-  return std::ranges::max(entries | std::views::reverse, {}, &CatalogEntry::unix_time_s).directory;
+  return std::ranges::max(entries | std::views::reverse, {}, &CatalogEntry::unix_time_s);
 }
 
 /// A job repeats the batches since its save on its local layers, which would then train on the skipped ones.
@@ -139,8 +140,10 @@ void add_rollback_command(CLI::App& app) {
   const auto skips_data = std::make_shared<bool>();
   const auto run_rollback = [target, skips_data](const ClusterArguments& arguments) {
     const ClusterFile cluster = ClusterFile::read(arguments.cluster_file);
+    const CatalogEntry entry = find_rollback_entry(cluster, *target, arguments.timeout);
     RestoreOptions options{
-        .location = find_rollback_location(cluster, *target, arguments.timeout),
+        .location = entry.directory,
+        .expected_id = entry.id,
         .range_count = static_cast<uint32_t>(fetch_status(cluster, arguments.timeout).map.ranges.size()),
         .timeout = arguments.timeout,
         .report_progress = print_progress};

@@ -1,7 +1,6 @@
 #include "manager/catalog_store.h"
 
 #include "manager/etcd_records.h"
-#include "manager/restore_records.h"
 #include "os/unix_time.h"
 
 namespace chainps {
@@ -22,11 +21,6 @@ CheckpointCatalog CatalogStore::update_catalog(const std::function<void(Checkpoi
   }
   report_status();
   return catalog_;
-}
-
-std::string CatalogStore::read_restore_location() {
-  const std::scoped_lock lock(mutex_);
-  return read_record<RestoreRequest>(etcd_, RestoreRequest::kKey).location;
 }
 
 void CatalogStore::report_handover(uint64_t progress_bytes, std::string error) {

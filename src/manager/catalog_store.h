@@ -23,8 +23,6 @@ class CatalogStore {
   }
   /// Atomically applies `edit`, which must be idempotent. Writes nothing if that changes nothing.
   CheckpointCatalog update_catalog(const std::function<void(CheckpointCatalog&)>& edit);
-  /// Returns the checkpoint that was last requested for a restore, or an empty string.
-  std::string read_restore_location();
 
   /// Only adds to the status.
   void report_handover(uint64_t progress_bytes, std::string error);

@@ -1,9 +1,12 @@
 #include "manager/checkpoint_scheduler.h"
 
+#include <ranges>
+
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "checkpoint_tools/remote_files.h"
+#include "checkpoint_tools/removal.h"
 #include "os/polling.h"
 
 namespace chainps {
@@ -35,14 +38,25 @@ void relocate_checkpoints(CheckpointCatalog& catalog, const std::filesystem::pat
 
 void remove_obsolete_checkpoints(const ClusterFile& cluster, CatalogStore& store,
                                  const CheckpointCatalog& catalog) try {
-  std::vector<std::string> directories = catalog.list_obsolete_directories(store.read_restore_location());
-  std::erase_if(directories, [&](const std::string& directory) {
+  std::vector<CheckpointParent> targets;
+  std::vector<RemovalOutcome> outcomes;
+  const std::vector<CatalogEntry> entries = catalog.list_obsolete_entries();
+  for (const CatalogEntry& entry : entries | std::views::reverse) {  // The older ones have resisted an earlier removal.
     // Invariant: on shared storage, a cluster removes nothing outside its checkpoint_directory. It may be a copy of the
     // cluster that owns those files.
-    return cluster.is_shared_location(directory) && !is_in_directory(directory, cluster.checkpoint_directory);
+    if (cluster.is_shared_location(entry.directory) &&
+        !is_in_directory(entry.directory, cluster.checkpoint_directory)) {
+      outcomes.push_back({.target = {entry.id, entry.directory}, .has_other_checkpoint = true});
+    } else {
+      targets.push_back({entry.id, entry.directory});
+    }
+  }
+  std::ranges::move(remove_checkpoints(cluster, targets), std::back_inserter(outcomes));
+  if (outcomes.empty()) return;
+  store.update_catalog([&](CheckpointCatalog& value) {
+    for (const RemovalOutcome& outcome : outcomes) value.record_removal(outcome);
   });
-  std::ranges::reverse(directories);  // The older ones are empty, or have resisted an earlier removal.
-  remove_checkpoints(cluster, directories);
+  for (const RemovalOutcome& outcome : outcomes) throw_if_error(outcome.status);
 } catch (const std::exception& error) {  // The next checkpoint repeats the removal.
   write_warning("cannot remove the failed or expired checkpoints: {}", error.what());
 }
@@ -52,7 +66,7 @@ std::optional<CheckpointParent> choose_periodic_parent(const ClusterFile& cluste
                                                        Duration timeout) {
   const CatalogEntry* entry = catalog.find_periodic_parent(cluster.checkpoint_increments);
   if (entry == nullptr || !is_in_directory(entry->directory, cluster.checkpoint_directory) ||
-      !check_chain_files(cluster, catalog, *entry, timeout).is_ok())
+      !check_chain_files(cluster, *entry, timeout).is_ok())
     return std::nullopt;
   return CheckpointParent{entry->id, entry->directory};
 }

@@ -1,7 +1,6 @@
 #include "manager/handover_driver.h"
 
 #include "base/error.h"
-#include "os/location.h"
 #include "os/polling.h"
 
 namespace chainps {
@@ -52,15 +51,15 @@ Status HandoverDriver::run_handover(CheckpointHandover& handover, const ClusterM
                                     const HandoverServers& servers) try {
   leaving_ids_.clear();
   for (const ServerInfo& server : servers.leaving) leaving_ids_.push_back(server.id);
-  HandoverResult result{catalog_.list_saved(), catalog_.released_servers};
-  if (cluster_.checkpoint_storage == CheckpointStorage::kLocal) {
-    const auto is_in_object_store = [](const CatalogEntry& entry) { return is_object_location(entry.directory); };
-    const std::vector<CatalogEntry> saved_entries = result.checkpoints;
-    CheckpointCatalog local_catalog = catalog_;
-    std::erase_if(local_catalog.checkpoints, is_in_object_store);
-    result = handover.hand_over_checkpoints(local_catalog, servers);
-    std::ranges::copy_if(saved_entries, std::back_inserter(result.checkpoints), is_in_object_store);
-  }
+  // An entry with holders is on their disks, whatever checkpoint_storage is now.
+  const auto is_shared = [this](const CatalogEntry& entry) {
+    return entry.holders.empty() && cluster_.is_shared_location(entry.directory);
+  };
+  const std::vector<CatalogEntry> saved_entries = catalog_.list_saved();
+  CheckpointCatalog local_catalog = catalog_;
+  std::erase_if(local_catalog.checkpoints, is_shared);
+  HandoverResult result = handover.hand_over_checkpoints(local_catalog, servers);
+  std::ranges::copy_if(saved_entries, std::back_inserter(result.checkpoints), is_shared);
   catalog_ = store_.update_catalog([&](CheckpointCatalog& catalog) { result.apply_to_catalog(servers, map, catalog); });
   return result.failures.empty() ? Status{} : result.failures.begin()->second;
 } catch (const Error& error) {

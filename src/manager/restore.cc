@@ -1,5 +1,6 @@
 #include "manager/restore.h"
 
+#include "checkpoint_tools/removal.h"
 #include "checkpoint_tools/verification.h"
 #include "client/blocking_calls.h"
 #include "manager/etcd_records.h"

@@ -12,6 +12,7 @@ using ProgressReporter = std::function<void(const std::string& line)>;
 
 struct RestoreOptions {
   std::string location;             // Of the checkpoint. Empty: an empty model.
+  CheckpointId expected_id{};       // If the caller has chosen it from the catalog. 0: any.
   uint32_t server_count = 0;        // Other than spares. 0: those that run or, if they are too few, the cluster file's.
   uint32_t range_count = 0;         // 0: that of the managers' cluster file.
   uint64_t memory_limit_bytes = 0;  // Of each server, to check while none runs. 0: unknown.

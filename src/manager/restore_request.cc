@@ -4,11 +4,13 @@
 
 #include <thread>
 
+#include "base/check.h"
 #include "base/containers.h"
 #include "base/log.h"
 #include "checkpoint/catalog.h"
 #include "checkpoint_tools/directory.h"
 #include "checkpoint_tools/remote_files.h"
+#include "checkpoint_tools/removal.h"
 #include "checkpoint_tools/verification.h"
 #include "client/blocking_calls.h"
 #include "manager/etcd_records.h"
@@ -38,25 +40,37 @@ class RestoreSubmission {
   RestoreSubmission(const RestoreSubmission&) = delete;
   RestoreSubmission& operator=(const RestoreSubmission&) = delete;
   ~RestoreSubmission() {
-    if (request_.kept_tables && !may_be_submitted_)
-      remove_temporary_checkpoint(cluster_, request_.kept_tables->location);
+    if (may_be_submitted_ || !may_have_hold_) return;
+    if (request_.kept_tables) remove_temporary_checkpoint(cluster_, request_.kept_tables->location);
+    try {
+      constexpr Duration kReleaseTimeout = 2s;
+      EtcdClient etcd(cluster_, kReleaseTimeout);
+      edit_catalog(etcd, [this](CheckpointCatalog& catalog) { catalog.release_hold(temporary_location_); });
+    } catch (const std::exception& error) {
+      write_warning("the managers keep {:?} for up to a day: {}", request_.location, error.what());
+    }
   }
 
   SubmittedRestore submit_restore() {
     is_offline_ = options_.is_offline || ((options_.verifies_only || options_.assumes_stopped) && !has_live_manager());
     if (options_.verifies_only) {
+      read_manifest();
       verify_checkpoint();
       find_live_servers();
       check_memory(choose_server_count(/*is_in_place=*/count_serving_servers() >= cluster_.replica_count));
       return {manifest_};
     }
     EtcdClient etcd(cluster_, options_.timeout);
-    const uint64_t initial_restore_id = decode_stored_map(etcd.read_record(kMapKey)).map.origin.restore_id;
+    const ClusterMap initial_map = decode_stored_map(etcd.read_record(kMapKey)).map;
+    const uint64_t initial_restore_id = initial_map.origin.restore_id;
     if (!options_.location.empty()) {
+      read_manifest();
+      read_chain(etcd);
+      hold_chain(etcd, initial_map.cluster_id);
       verify_checkpoint();
       check_catalog_entry(etcd);
     }
-    if (options_.select_kept_tables) save_kept_tables(etcd);
+    if (options_.select_kept_tables) save_kept_tables();
     request_.id = generate_random_id();
     find_live_servers();
     wait_for_requested_servers();
@@ -73,6 +87,7 @@ class RestoreSubmission {
       const std::vector<std::string> silent_names = plan_acknowledgements(etcd, stored, is_term_confirmed);
       if (silent_names.empty()) {
         const ClusterMap map = plan_cluster(stored.map, is_in_place);
+        if (!chain_.empty()) hold_chain(etcd, stored.map.cluster_id, /*is_verified=*/true);
         if (try_replace_cluster(etcd, result.value, map, initial_restore_id))
           return {manifest_, map.origin, !has_enough_servers(map),
                   request_.kept_tables.value_or(KeptTables{}).location};
@@ -110,32 +125,68 @@ class RestoreSubmission {
     return status_.list_reachable_servers();
   }
 
-  void verify_checkpoint() {
+  void read_manifest() {
     const std::string location = resolve_location(options_.location);
     manifest_ = is_offline_ ? CheckpointDirectory(location).get_manifest()
                             : find_manifest(cluster_, location, options_.timeout);
+    if (options_.expected_id != CheckpointId{} && manifest_.id != options_.expected_id) {
+      throw_error(
+          StatusCode::kConflict,
+          "{:?} has a checkpoint of {}, which is not the one that the catalog lists there; name a checkpoint by "
+          "its path. Nothing has been changed",
+          location, format_unix_time(manifest_.unix_time_s));
+    }
     request_ = {.location = location,
                 .checkpoint = manifest_.id,
                 .unix_time_s = manifest_.unix_time_s,
                 .part_count = count_parts(manifest_),
                 .tables = manifest_.tables};
-    verifier_.emplace(cluster_, location, manifest_, [this] { return list_reachable_servers(); });
+  }
+
+  /// Sets `chain_`, and gives each location the spelling that the catalog has.
+  void read_chain(EtcdClient& etcd) {
+    std::vector<CheckpointChain::Checkpoint> chain;
+    try {
+      chain = CheckpointDirectory(request_.location, manifest_).list_chain();
+    } catch (const Error&) {
+      if (is_offline_) throw;
+      chain = download_chain(cluster_, request_.location, manifest_, options_.timeout);
+    }
+    const auto catalog = read_record<CheckpointCatalog>(etcd, CheckpointCatalog::kKey);
+    for (const auto& [location, manifest] : chain) {
+      chain_.push_back(make_saved_entry(find_listed_spelling(catalog, location, manifest.id),
+                                        CheckpointOrigin::kRestored, manifest));
+    }
+    request_.location = chain_.front().directory;
+  }
+
+  template <class Edit>
+  static void edit_catalog(EtcdClient& etcd, const Edit& edit) {
+    update_record<CheckpointCatalog>(etcd, CheckpointCatalog::kKey, edit);
+  }
+
+  /// Invariant: the hold precedes the verification, so no verified file is removed before the restore has ended.
+  void hold_chain(EtcdClient& etcd, ClusterId cluster_id, bool is_verified = false) {
+    may_have_hold_ = true;
+    edit_catalog(etcd, [&, unix_time_s = get_unix_time_s()](CheckpointCatalog& catalog) {
+      throw_if_error(catalog.record_hold(temporary_location_, cluster_id, unix_time_s, chain_));
+      if (is_verified) catalog.record_verified(chain_);
+    });
+  }
+
+  void verify_checkpoint() {
+    verifier_.emplace(cluster_, request_.location, manifest_, [this] { return list_reachable_servers(); });
     row_counts_ = verifier_->verify_files();
   }
 
-  void save_kept_tables(EtcdClient& etcd) {
+  void save_kept_tables() {
     request_.skipped_tables = options_.select_kept_tables(request_.tables);
     std::erase_if(request_.tables,
                   [this](const TableRecord& table) { return contains_value(request_.skipped_tables, table.id); });
-    const std::filesystem::path location =
-        cluster_.checkpoint_directory / fmt::format("rollback-{:016x}", generate_random_id());
-    const ClusterId cluster_id = decode_stored_map(etcd.read_record(kMapKey)).map.cluster_id;
-    update_record<CheckpointCatalog>(etcd, CheckpointCatalog::kKey, [&](CheckpointCatalog& catalog) {
-      catalog.record_temporary(resolve_location(location.native()), cluster_id, get_unix_time_s());
-    });
-    const Manifest current = write_checkpoint(cluster_, location, options_.timeout);
+    CHAINPS_CHECK(may_have_hold_);  // It has the managers remove this checkpoint if the command is interrupted.
+    const Manifest current = write_checkpoint(cluster_, temporary_location_, options_.timeout);
     KeptTables& kept = request_.kept_tables.emplace(
-        KeptTables{resolve_location(location.native()), current.id, static_cast<PartIndex>(current.ranges.size())});
+        KeptTables{temporary_location_, current.id, static_cast<PartIndex>(current.ranges.size())});
     const std::vector<TableId> kept_ids = options_.select_kept_tables(current.tables);
     for (const TableRecord& table : current.tables) {
       if (!contains_value(kept_ids, table.id)) {
@@ -256,8 +307,8 @@ class RestoreSubmission {
     }
   }
 
-  // Invariant: the files exist when the cluster is replaced. The stored request keeps the managers from removing them
-  // as expired, which they may have done since the verification.
+  // Invariant: the files exist when the cluster is replaced. A user or another cluster may have removed them since the
+  // verification, whatever the hold.
   bool try_replace_cluster(EtcdClient& etcd, const std::string& stored_record, const ClusterMap& map,
                            uint64_t previous_restore_id) {
     if (!try_store_request(etcd, previous_restore_id)) return false;
@@ -295,7 +346,12 @@ class RestoreSubmission {
   const RestoreOptions& options_;
   bool is_offline_ = false;
   bool may_be_submitted_ = false;  // Remains true if the transaction throws.
+  bool may_have_hold_ = false;
+  /// Names the hold, and the checkpoint of the kept tables.
+  std::string temporary_location_ = join_location(resolve_location(cluster_.checkpoint_directory.native()),
+                                                  fmt::format("rollback-{:016x}", generate_random_id()));
   Manifest manifest_;
+  std::vector<CatalogEntry> chain_;  // The checkpoint, and then its ancestors.
   std::optional<CheckpointVerifier> verifier_;
   std::vector<uint64_t> row_counts_;
   StatusResponse status_;
@@ -304,12 +360,6 @@ class RestoreSubmission {
 };
 
 }  // namespace
-
-void remove_temporary_checkpoint(const ClusterFile& cluster, const std::string& location) try {
-  remove_checkpoints(cluster, {location});
-} catch (const std::exception& error) {
-  write_warning("cannot remove the temporary checkpoint {:?}: {}", location, error.what());
-}
 
 SubmittedRestore submit_restore(const ClusterFile& cluster, const RestoreOptions& options) {
   if (options.server_count != 0 && options.server_count < cluster.replica_count) {

@@ -12,9 +12,6 @@ struct SubmittedRestore {
   std::string temporary_checkpoint;  // To remove once the restore has finished. May be empty.
 };
 
-/// Logs a failure, which only leaves files behind.
-void remove_temporary_checkpoint(const ClusterFile& cluster, const std::string& location);
-
 /// Implements request_restore().
 SubmittedRestore submit_restore(const ClusterFile& cluster, const RestoreOptions& options);
 

@@ -30,6 +30,11 @@ void ChangeLog::add_mark(uint64_t checkpoint, RowTime time) {
   drop_oldest_marks(marks_.size() > kMaxMarkCount ? 1 : 0);
 }
 
+void ChangeLog::rename_mark(uint64_t old_checkpoint, uint64_t checkpoint) {
+  Mark* mark = find_element(marks_, old_checkpoint, &Mark::checkpoint);
+  if (mark != nullptr && !find_mark(checkpoint)) mark->checkpoint = checkpoint;
+}
+
 std::optional<ChangeLog::Mark> ChangeLog::find_mark(uint64_t checkpoint) const {
   const Mark* mark = find_element(marks_, checkpoint, &Mark::checkpoint);
   return mark != nullptr ? std::optional(*mark) : std::nullopt;

@@ -38,6 +38,8 @@ class ChangeLog {
 
   /// Replaces an earlier mark of `checkpoint`.
   void add_mark(uint64_t checkpoint, RowTime time);
+  /// Does nothing unless there is a mark of `old_checkpoint`, and none of `checkpoint`.
+  void rename_mark(uint64_t old_checkpoint, uint64_t checkpoint);
   [[nodiscard]] std::optional<Mark> find_mark(uint64_t checkpoint) const;
   void clear() { *this = {}; }
 

@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "base/log.h"
 #include "checkpoint_tools/remote_files.h"
+#include "checkpoint_tools/removal.h"
 #include "client/blocking_calls.h"
 #include "os/temporary_directory.h"
 #include "os/unix_time.h"
@@ -167,7 +168,7 @@ class Publisher {
     std::string location = get_checkpoint_location();
     if (count_ranges_with_file(manifest.id, list_location(location)) == manifest.ranges.size()) return location;
     const std::filesystem::path& path = gathered_directory.emplace("chainps-publish").get_path();
-    gather_checkpoint(cluster_, location, path, options_.timeout, /*is_volatile=*/true);
+    gather_checkpoint(cluster_, location, path, options_.timeout, GatherMode::kVolatileFiles);
     return path;
   }
 
@@ -195,13 +196,7 @@ class Publisher {
                          fmt::format("publish-{:016x}", hash_bytes(std::as_bytes(std::span(location_)), 0)));
   }
 
-  void remove_checkpoint() const {
-    try {
-      remove_checkpoints(cluster_, {get_checkpoint_location()});
-    } catch (const Error& error) {
-      write_warning("cannot remove {} on every server: {}", get_checkpoint_location(), error.what());
-    }
-  }
+  void remove_checkpoint() const { remove_temporary_checkpoint(cluster_, get_checkpoint_location()); }
 
   const ClusterFile& cluster_;
   const PublishOptions& options_;

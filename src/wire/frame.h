@@ -96,6 +96,7 @@ enum class FrameType : uint32_t {
   kFileResponse = 148,
   kListFilesRequest = 149,
   kKeepFileRequest = 150,
+  kPinFileRequest = 151,
 
   // checkpoint/catalog.h
   kCatalogRequest = 176,

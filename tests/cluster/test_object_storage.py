@@ -39,7 +39,7 @@ def classify_request(request):
     if request.command == "POST":
         return "start" if "uploads" in query else "complete"
     if request.command == "PUT":
-        return "part" if "partNumber" in query else "manifest" if "if-none-match" in request.headers else "put"
+        return "part" if "partNumber" in query else "manifest" if "manifest" in request.path else "put"
     return "list" if query else request.command.lower()
 
 

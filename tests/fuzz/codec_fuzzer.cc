@@ -75,6 +75,7 @@ void for_each_example(const Visitor& visitor) {
       CatalogRequest{.manifest = Manifest{.ranges = {{{}}}}},
       CatalogResponse{.catalog = {.checkpoints = {{.holders = {"server"}}}}},
       KeepFileRequest{.source = Endpoint{}},
+      PinFileRequest{},
       FileResponse{.names = {"name"}},
       StatusRequest{},
       StatusResponse{.map = make_map(2), .servers = {{}}}};

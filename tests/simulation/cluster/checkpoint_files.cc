@@ -10,6 +10,8 @@ namespace {
 
 Buffer read_synced_bytes(const VirtualDisk& disk, const std::string& path, uint64_t offset) {
   const auto found = disk.files.find(path);
+  // A reader first looks for a gathered copy of a parent. Every other file must exist.
+  if (path.find("/ancestor-") != std::string::npos) throw Error(StatusCode::kNotFound, path);
   if (found == disk.files.end() || !found->second->is_name_synced) throw Violation("checkpoint: {} is missing", path);
   return Buffer::copy_from(std::span(found->second->content).first(found->second->synced_bytes).subspan(offset));
 }

@@ -1,0 +1,145 @@
+#include "checkpoint_tools/removal.h"
+
+#include <deque>
+
+#include "base/containers.h"
+#include "base/error.h"
+#include "base/log.h"
+#include "checkpoint_tools/file_client.h"
+#include "checkpoint_tools/remote_files.h"
+#include "client/blocking_calls.h"
+#include "os/location.h"
+#include "os/polling.h"
+
+namespace chainps {
+namespace {
+
+/// Connections to all reachable servers. One that is silent costs one timeout, not one per directory.
+class FileClientGroup {
+ public:
+  using Operation = std::function<void(FileClient&, const ServerInfo&)>;
+
+  FileClientGroup(const ClusterFile& cluster, Duration timeout)
+      : loop_(cluster.read_credentials()), servers_(list_reachable_servers(cluster, timeout)) {
+    for (const ServerInfo& server : servers_) clients_.emplace_back(loop_, server, kCheckpointSilenceTimeout);
+  }
+
+  /// Runs `operation` on each server, or for an object store until it succeeds. Returns the last failure.
+  Status run_operation(const std::string& directory, const Operation& operation) {
+    Status status;
+    for (size_t index = 0; index < servers_.size(); ++index) {
+      try {
+        operation(clients_[index], servers_[index]);
+        if (is_object_location(directory)) return {};
+      } catch (const Error& error) {
+        status = error.get_status();
+      }
+    }
+    return status;
+  }
+
+ private:
+  EventLoop loop_;
+  std::vector<ServerInfo> servers_;
+  std::deque<FileClient> clients_;
+};
+
+RemovalOutcome remove_checkpoint(FileClientGroup& clients, const CheckpointParent& target) {
+  RemovalOutcome outcome{target};
+  const std::string& directory = target.location;
+  std::set<std::string> names;
+  std::vector<ServerId> listing_servers;
+  outcome.status = clients.run_operation(directory, [&](FileClient& client, const ServerInfo& server) {
+    std::ranges::copy(client.list_files(directory), std::inserter(names, names.end()));
+    listing_servers.push_back(server.id);
+  });
+  std::set<CheckpointId> ids;
+  for (const std::string& name : names) {
+    if (const std::optional<CheckpointId> id = parse_pin_file_name(name)) outcome.pins.push_back(*id);
+    if (const std::optional<CheckpointId> id = parse_range_file_name(name)) ids.insert(*id);
+  }
+  outcome.has_other_checkpoint = target.id != CheckpointId{} && names.contains(std::string(kManifestName)) &&
+                                 !ids.empty() && !ids.contains(target.id);
+  if (!outcome.pins.empty() || outcome.has_other_checkpoint || listing_servers.empty()) return outcome;
+  outcome.status = clients.run_operation(directory, [&](FileClient& client, const ServerInfo& server) {
+    // Invariant: no server removes files that were not checked above.
+    if (!is_object_location(directory) && !contains_value(listing_servers, server.id)) throw Error(outcome.status);
+    const auto try_remove = [&] {
+      return client.call_server(encode_message(RemoveCheckpointRequest{directory})).is_done;
+    };
+    if (!poll_until(try_remove, kCheckpointSilenceTimeout, 10ms))
+      throw_error(StatusCode::kIoError, "server {:?} cannot remove {:?}", server.name, directory);
+    outcome.cleared_servers.push_back(server.name);
+  });
+  return outcome;
+}
+
+/// Only periodic checkpoints get the file, because the managers remove no others.
+void store_pin_files(const ClusterFile& cluster, const CheckpointCatalog& catalog, const CatalogEntry& entry,
+                     bool is_pinned, Duration timeout) {
+  constexpr uint32_t kPinFileVersion = 5;
+  std::optional<FileClientGroup> clients;
+  for (const CatalogEntry* member : catalog.list_needed_entries(entry)) {
+    if (member->origin != CheckpointOrigin::kPeriodic) continue;
+    if (!clients) clients.emplace(cluster, timeout);
+    bool is_stored = false;
+    const Status status = clients->run_operation(member->directory, [&](FileClient& client, const ServerInfo& server) {
+      if (server.protocol_version < kPinFileVersion) return;  // During an upgrade, the catalog's pin suffices.
+      std::vector ids{entry.id};
+      // Nothing else can remove the pin of a descendant that etcd has lost.
+      for (const std::string& name : is_pinned ? std::vector<std::string>{} : client.list_files(member->directory)) {
+        const std::optional<CheckpointId> id = parse_pin_file_name(name);
+        if (id && member->id == entry.id && find_element(catalog.checkpoints, *id, &CatalogEntry::id) == nullptr)
+          ids.push_back(*id);
+      }
+      const auto try_store = [&](CheckpointId id) {
+        return client.call_server(encode_message(PinFileRequest{member->directory, id, is_pinned})).is_done;
+      };
+      if (!poll_until([&] { return std::ranges::all_of(ids, try_store); }, kCheckpointSilenceTimeout, 10ms))
+        throw_error(StatusCode::kIoError, "server {:?} cannot remove the pin in {:?}", server.name, member->directory);
+      is_stored = true;
+    });
+    // A server that has just failed is like one that was unreachable.
+    const bool is_lost_server = status.code == StatusCode::kUnavailable || status.code == StatusCode::kTimeout;
+    if (!is_stored || !is_lost_server) throw_if_error(status);
+  }
+}
+
+}  // namespace
+
+std::vector<RemovalOutcome> remove_checkpoints(const ClusterFile& cluster,
+                                               const std::vector<CheckpointParent>& targets) {
+  std::vector<RemovalOutcome> outcomes;
+  if (targets.empty()) return outcomes;
+  FileClientGroup clients(cluster, kCheckpointSilenceTimeout);
+  outcomes.reserve(targets.size());
+  for (const CheckpointParent& target : targets) outcomes.push_back(remove_checkpoint(clients, target));
+  return outcomes;
+}
+
+void remove_temporary_checkpoint(const ClusterFile& cluster, const std::string& location) try {
+  throw_if_error(remove_checkpoints(cluster, {{.location = location}}).front().status);
+} catch (const std::exception& error) {
+  write_warning("cannot remove the temporary checkpoint {:?} on every server: {}", location, error.what());
+}
+
+// Invariant: the catalog has a pin whenever the files have it. A pin that only they have is entered in the catalog
+// again.
+void set_checkpoint_pin(const ClusterFile& cluster, const std::string& location, bool is_pinned, Duration timeout) {
+  const auto call_catalog = [&](const CatalogRequest& request) {
+    return call_manager<CatalogResponse>(cluster, request, timeout).catalog;
+  };
+  CheckpointCatalog catalog = call_catalog({});
+  const CatalogEntry entry = find_saved_entry(cluster, catalog, location, timeout);
+  const CatalogRequest request{.directory = entry.directory, .is_pinned = is_pinned};
+  if (is_pinned) catalog = call_catalog(request);
+  try {
+    store_pin_files(cluster, catalog, entry, is_pinned, timeout);
+  } catch (const Error& error) {
+    throw_error(error.get_code(), "the catalog lists {:?} as pinned, but its pin file is not {}: {}", entry.directory,
+                is_pinned ? "written" : "removed", error.what());
+  }
+  if (!is_pinned) call_catalog(request);
+}
+
+}  // namespace chainps
