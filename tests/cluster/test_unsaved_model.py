@@ -1,17 +1,19 @@
 """After a restart from the files of a stop, the ranges sync to disk until a checkpoint has their pushes."""
 
+import re
+import shutil
 import time
 
 import pytest
 from counting_workers import check_counts, run_workers, wait_for_steps
-from harness import run_chainps, wait_until
+from harness import list_servers, run_chainps, wait_until
 from test_stop import wait_for_exits
 
 
-def restart_trained_cluster(cluster, checkpoint_directory, *manager_arguments):
+def restart_trained_cluster(cluster, checkpoint_directory, *manager_arguments, server_count=4):
     """Returns each worker's last acknowledged step. The cluster takes no periodic checkpoints."""
     options = ["--checkpoint-dir", checkpoint_directory, "--checkpoint-storage", "shared", "--checkpoint-interval", 0]
-    cluster.configure_nodes(*options, servers=4)
+    cluster.configure_nodes(*options, servers=server_count)
     for name in cluster.managers:
         cluster.node_commands[name] += manager_arguments
     cluster.start_nodes(*cluster.node_commands)
@@ -50,6 +52,27 @@ def test_repeated_crashes_of_all_servers_after_a_restart_lose_no_push(namespace_
     cluster.wait_for_status(lambda status: status["awaits_checkpoint"] and status["checkpoint_error"])
     blocking_file.unlink()
     wait_until_syncing_has_ended(cluster)
+
+
+def test_removal_that_status_advises_keeps_the_one_intact_directory(namespace_cluster, tmp_path):
+    cluster = namespace_cluster
+    (blocking_file := tmp_path / "volume").touch()
+    restart_trained_cluster(cluster, blocking_file / "checkpoints", server_count=3)
+    cluster.wait_for_status(lambda status: status["healthy"])
+    with run_workers(cluster) as steps:
+        wait_for_steps(steps)
+    cluster.wait_for_pair_snapshots()
+    old_ids = {server["id"] for server in cluster.get_status()["servers"] if server["state"] == "serving"}
+    cluster.kill_nodes(*cluster.servers)
+    for name in cluster.servers[1:]:
+        shutil.rmtree(cluster.get_data_directory(name))
+    cluster.start_nodes(*cluster.servers)
+    cluster.wait_for_status(lambda status: len(list_servers(status, "serving") + list_servers(status, "spare")) == 3)
+    pattern = re.compile(r"stalled: .*chainps (remove --accept-data-loss(?: [0-9a-f]{16}){3})")
+    advice = wait_until(lambda: pattern.search(cluster.run_command("status").stdout))[1].split()
+    assert set(advice[2:]) == old_ids
+    cluster.run_command(*advice)
+    assert (check_counts(cluster) >= steps).all()
 
 
 def test_checkpoint_has_the_model_of_the_stop_before_its_files_are_removed(namespace_cluster, tmp_path):

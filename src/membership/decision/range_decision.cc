@@ -301,8 +301,12 @@ class RangePlanner {
     return RangeDecision{std::move(next), EpochCause::kNoReachableMember};
   }
 
+  /// Invariant: a removal gives up a process, never the synced files that another process has. The operator accepts the
+  /// loss of what only the removed servers hold, and those files may be the last copy of the range.
   [[nodiscard]] bool has_lost_data(ServerId server) const {
-    return map_.is_removed(server) && map_.durability == Durability::kMemory;
+    if (!map_.is_removed(server) || map_.durability != Durability::kMemory) return false;
+    const auto has_files = [&](const ServerRecord& record) { return map_.holds_data(record.info.id, server); };
+    return !current_.has_synced_participant(server) || std::ranges::none_of(map_.servers, has_files);
   }
 
   /// Invariant: a former member is kept while a rebuild may need it, even with a crash verdict, which may be wrong.
