@@ -20,50 +20,61 @@ void check_deletions(const Status& failure) {
 /// Counts the ranges that have a record of each named worker.
 class CountRecordsCall final : public RangeCall {
  public:
-  using RangeCall::RangeCall;
+  /// `earlier` is null, or a call that ends before this one starts.
+  CountRecordsCall(Router& router, Completion completion, const CountRecordsCall* earlier)
+      : RangeCall(router, std::move(completion)), earlier_(earlier) {}
 
-  /// Invariant: a worker counts as inactive only under a ballot that `earlier`, a call that ended before this one
-  /// began, found resolved. That recovery had created a record on every range, so their absence means that the session
-  /// has ended, not that it is being opened.
-  [[nodiscard]] std::vector<NamedWorker> list_workers(const CountRecordsCall& earlier) const {
+  /// Invariant: a worker counts as inactive only under a ballot that the earlier call found resolved. That recovery had
+  /// created a record on every range, so the absence of one means that the session has ended, not that it is being
+  /// opened.
+  [[nodiscard]] std::vector<NamedWorker> list_workers() const {
     std::vector<NamedWorker> workers;
     workers.reserve(record_counts_.size());
     for (const auto& [worker, record_count] : record_counts_) {
       NamedWorker& result = workers.emplace_back(NamedWorker{worker});
-      const auto session = home_sessions_.find(worker);
-      const auto earlier_session = earlier.home_sessions_.find(worker);
-      if (record_count == 1 && range_count_ > 1 && session != home_sessions_.end() &&
-          earlier_session != earlier.home_sessions_.end() && earlier_session->second.ballot == session->second.ballot) {
-        result.inactive_session = session->second;
-      }
+      const ResolvedSession* session = find_compacted_session(worker);
+      const ResolvedSession* earlier_session = earlier_->find_compacted_session(worker);
+      if (session == nullptr || earlier_session == nullptr || session->ballot != earlier_session->ballot) continue;
+      result.inactive_session = *session;
+      if (const auto arcs = copy_arcs_.find(worker); arcs != copy_arcs_.end()) result.copy_arcs = arcs->second;
     }
     return workers;
   }
 
  private:
+  [[nodiscard]] const ResolvedSession* find_compacted_session(WorkerId worker) const {
+    const auto session = home_sessions_.find(worker);
+    return session != home_sessions_.end() && record_counts_.at(worker) < range_count_ ? &session->second : nullptr;
+  }
+
   void send_requests() override { send_request(make_request({.operation = Operation::kListSessions})); }
 
   void handle_success(const Reply& reply) override {
     ++range_count_;
     const ListSessionsReply sessions = *decode_value<ListSessionsReply>(reply.body);
     for (const auto& [worker, step] : sessions.last_steps) {
-      if (!is_anonymous(worker)) ++record_counts_[worker];
+      if (is_anonymous(worker)) continue;
+      ++record_counts_[worker];
+      const bool is_candidate = earlier_ != nullptr && earlier_->find_compacted_session(worker) != nullptr;
+      if (is_candidate && !reply.arc.contains(get_home_position(worker))) copy_arcs_[worker].push_back(reply.arc);
     }
     for (const ResolvedSession& session : sessions.home_sessions) home_sessions_[session.worker] = session;
   }
 
+  const CountRecordsCall* earlier_;
   std::map<WorkerId, size_t> record_counts_;
   std::map<WorkerId, ResolvedSession> home_sessions_;
+  std::map<WorkerId, std::vector<Arc>> copy_arcs_;
   size_t range_count_ = 0;
 };
 
-/// Deletes home records without a recovery, so the range refuses if the worker has connected under a later ballot.
+/// Deletes records without a recovery, so the range refuses if the worker has connected under a later ballot.
 struct RecordDeletions final : RequestGroup {
   using RequestGroup::RequestGroup;
 
-  void delete_record(const ResolvedSession& session) {
+  void delete_record(const ResolvedSession& session, const Arc& arc) {
     send_request(make_request({.operation = Operation::kCloseSession,
-                               .arc = get_home_arc(session.worker),
+                               .arc = arc,
                                .worker = session.worker,
                                .ballot = session.ballot,
                                .commit = session.commit}));
@@ -107,28 +118,33 @@ std::vector<NamedWorker> list_named_workers(const ClusterFile& cluster, Duration
   RangeConnections ranges(cluster, timeout);
   std::optional<Status> outcome;
   const Completion set_outcome = [&](const Status& status) { outcome = status; };
-  CountRecordsCall first(ranges.router, set_outcome);
-  CountRecordsCall second(ranges.router, set_outcome);
+  CountRecordsCall first(ranges.router, set_outcome, nullptr);
+  CountRecordsCall second(ranges.router, set_outcome, &first);
   for (CountRecordsCall* call : {&first, &second}) {
     call->start();
     ranges.wait_until([&] { return outcome.has_value(); });
     throw_if_error(*std::exchange(outcome, std::nullopt));
   }
-  return second.list_workers(first);
+  return second.list_workers();
 }
 
 size_t forget_inactive_workers(const ClusterFile& cluster, const std::vector<NamedWorker>& workers, Duration timeout) {
   RangeConnections ranges(cluster, timeout);
-  RecordDeletions deletions(ranges.router);
-  for (const NamedWorker& worker : workers) {
-    // The step of an auxiliary session records how a table was initialized, which every restart of a trainer needs.
-    if (worker.inactive_session && worker.inactive_session->commit.step < kFirstAuxiliaryStep)
-      deletions.delete_record(*worker.inactive_session);
-    ranges.wait_until([&] { return deletions.get_pending_count() < kMaxConcurrentDeletions; });
-  }
-  ranges.wait_until([&] { return !deletions.has_pending_requests(); });
-  check_deletions(deletions.failure);
-  return deletions.deleted_count;
+  const auto delete_records = [&](const std::function<std::vector<Arc>(const NamedWorker&)>& list_arcs) {
+    RecordDeletions deletions(ranges.router);
+    for (const NamedWorker& worker : workers) {
+      // The step of an auxiliary session records how a table was initialized, which every restart of a trainer needs.
+      if (!worker.inactive_session || worker.inactive_session->commit.step >= kFirstAuxiliaryStep) continue;
+      for (const Arc& arc : list_arcs(worker)) deletions.delete_record(*worker.inactive_session, arc);
+      ranges.wait_until([&] { return deletions.get_pending_count() < kMaxConcurrentDeletions; });
+    }
+    ranges.wait_until([&] { return !deletions.has_pending_requests(); });
+    check_deletions(deletions.failure);
+    return deletions.deleted_count;
+  };
+  // The home record goes last, so that the repeat of an interrupted call finds the worker again.
+  delete_records(&NamedWorker::copy_arcs);
+  return delete_records([](const NamedWorker& worker) { return std::vector{get_home_arc(worker.id)}; });
 }
 
 void forget_workers(const ClusterFile& cluster, const std::vector<WorkerId>& workers, Duration timeout) {

@@ -14,6 +14,12 @@ struct NamedWorker {
   WorkerId id{};
   /// Set if its session is compacted: it has closed, or has long been disconnected.
   std::optional<ResolvedSession> inactive_session;
+  std::vector<Arc> copy_arcs;  // Of the other ranges to which a split has copied the record of that session.
+
+  /// Whether a manager has compacted the session. Such a worker may be alive, and only cut off.
+  [[nodiscard]] bool has_expired() const {
+    return inactive_session && (to_underlying(inactive_session->ballot.recoverer) & kToolClientBit) != 0;
+  }
 };
 
 std::vector<NamedWorker> list_named_workers(const ClusterFile& cluster, Duration timeout);

@@ -1,6 +1,10 @@
 #include "client/forget_workers.h"
 
+#include "base/containers.h"
+#include "client/blocking_calls.h"
 #include "cluster_fixture.h"
+#include "session/worker_recoverer.h"
+#include "wire/manager_messages.h"
 
 namespace chainps {
 namespace {
@@ -22,6 +26,23 @@ TEST_F(ForgetWorkersTest, AnInactiveWorkerThatHasResumedSinceTheListingKeepsItsS
   resumed.close();
   EXPECT_EQ(connect_client({.worker_id = "resuming"}).get_last_step(), 2);
   EXPECT_EQ(connect_client({.worker_id = "finished"}).get_last_step(), 0);
+}
+
+TEST_F(ForgetWorkersTest, ALiveWorkerWhoseSessionAManagerHasCompactedCountsAsExpired) {
+  connect_client({.worker_id = "closed"}).close();
+  const Client client = connect_client({.worker_id = "disconnected"});
+  const ClusterFile cluster = ClusterFile::read(cluster_->get_cluster_file_path());
+  EventLoop loop(cluster.read_credentials());
+  const ManagerCaller managers(loop, cluster.managers);
+  WorkerRecoverer recoverer(loop, [](const Status& status) { ADD_FAILURE() << status.message; });
+  recoverer.update_map(call_manager<OpenSessionResponse>(cluster, OpenSessionRequest{}, 1min).map);
+  recoverer.recover_worker(WorkerId{client.get_worker_hash()}, RecoveryGoal::kDeleteRecords);
+  run_loop_until(loop, managers, 1min, [&] { return recoverer.is_idle(); });
+
+  const std::vector<NamedWorker> workers = list_named_workers(cluster, 1min);
+  EXPECT_FALSE(find_element(workers, hash_worker_name("closed"), &NamedWorker::id)->has_expired());
+  EXPECT_TRUE(find_element(workers, hash_worker_name("disconnected"), &NamedWorker::id)->has_expired());
+  forget_workers(cluster, {hash_worker_name("closed"), hash_worker_name("disconnected")}, 1min);
 }
 
 }  // namespace

@@ -36,3 +36,16 @@ def test_last_steps_survive_a_restart_until_they_are_forgotten(cluster):
     with pytest.raises(chainps.SupersededError, match="forget-workers"):
         push_step(forgotten_client, 73)
     cluster.run_command("verify")
+
+
+def test_closed_workers_are_forgotten_after_a_split(cluster):
+    cluster.start(ranges=3)
+    worker_ids = [f"trainer-{index}" for index in range(16)]
+    for worker_id in worker_ids:
+        with chainps.connect(cluster.file, worker_id) as client:
+            push_step(client, 500)
+    for _ in range(2):
+        cluster.control_nodes("add-server")
+    assert len(cluster.wait_for_status(lambda status: status["settled"] and len(status["ring"]) == 5)["ranges"]) > 3
+    assert "Forgot 16 " in cluster.run_command("forget-workers", "--inactive").stdout
+    assert [read_last_step(cluster, worker_id) for worker_id in worker_ids] == [0] * 16
