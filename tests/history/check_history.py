@@ -32,8 +32,15 @@ def select_events(events, event_type):
 class Push:
     worker: int
     event: dict
-    is_acknowledged: bool
+    acknowledgement_time_s: float  # Infinite without an acknowledgement.
     marker_values: list
+
+    @property
+    def is_acknowledged(self):
+        return self.acknowledgement_time_s < math.inf
+
+    def precedes(self, other):
+        return self.acknowledgement_time_s < other.event["time_s"]
 
     @property
     def is_applied(self):
@@ -52,13 +59,13 @@ class Session:
         self.last_step = opening["last_step"]
         self.clock = (Path(name).parent, opening["boot_id"])
         self.events = events
-        acknowledged_steps = {event["step"] for event in select_events(events, "push_result")}
+        times_s = {event["step"]: event["time_s"] for event in select_events(events, "push_result")}
         self.pushes = []
         for event in select_events(events, "push"):
             if event["marker_ids"][0] not in markers:
                 raise ValueError(f"no audit covers step {event['step']} of worker {self.worker}")
             marker_values = [markers[marker_id] for marker_id in event["marker_ids"]]
-            self.pushes.append(Push(self.worker, event, event["step"] in acknowledged_steps, marker_values))
+            self.pushes.append(Push(self.worker, event, times_s.get(event["step"], math.inf), marker_values))
 
 
 class StepTimeline:
@@ -236,6 +243,36 @@ def check_barriers(history):
                             yield f"worker {session.worker} pulled row {row} from before step {step} of worker {worker}"
 
 
+def explains_row(pushes, overwrite, values):
+    """Whether `pushes` can leave `values` if `overwrite`, which may be None, was their last assignment or deletion."""
+    expected = [0] * len(values)
+    for push in pushes:
+        if push is overwrite:
+            expected[push.worker] = int(push.event["write"] == "assign")
+        elif push.event["write"] == "gradient" and values[push.worker]:
+            expected[push.worker] = int(overwrite is None or not push.precedes(overwrite))
+        elif overwrite is None or overwrite.precedes(push):
+            return False
+    return values == expected
+
+
+def check_write_order(history):
+    """An overwrite erases the writes that had returned before it began, and none that began after it had returned."""
+    pushes_by_row = defaultdict(list)
+    for push in history.applied_pushes:
+        for row in push.event.get("overwritten_ids", []):
+            pushes_by_row[row].append(push)
+    for audit in history.audits:
+        ids, all_values = audit["overwritten"]["ids"], audit["overwritten"]["values"]
+        for row, index in {row: index for index, row in enumerate(ids)}.items():
+            dim = len(all_values) // len(ids)
+            pushes, values = pushes_by_row[row], all_values[index * dim : (index + 1) * dim]
+            overwrites = [push for push in pushes if push.event["write"] != "gradient"]
+            if not any(explains_row(pushes, overwrite, values) for overwrite in [None, *overwrites]):
+                writes = ", ".join(f"{push.event['write']} in {push}" for push in pushes)
+                yield f"row {row} ends as {values}, which no real-time order of these yields: {writes}"
+
+
 def check_checkpoints(history):
     """A checkpoint holds exactly a prefix of each worker's pushes, with all that were acknowledged before it began."""
     acknowledgements = StepTimeline(history.sessions, "push_result")
@@ -274,6 +311,7 @@ CHECKS = [
     check_read_your_writes,
     check_monotonic_reads,
     check_barriers,
+    check_write_order,
     check_checkpoints,
     check_bounded_delay,
 ]

@@ -11,6 +11,7 @@
 #include <numeric>
 #include <random>
 #include <thread>
+#include <utility>
 
 #include "chainps/client.h"
 
@@ -28,6 +29,8 @@ constexpr int kMaxWeight = 60;  // The float32 sums stay exact for millions of p
 /// A row repeats its columns this often. That reveals a torn row, and makes it 1 KiB with 16 workers.
 constexpr uint32_t kColumnCopyCount = 8;
 constexpr uint64_t kIterationsPerBarrier = 8;
+/// The workers of one machine write the same row of the overwritten table for this long, each at most once.
+constexpr std::chrono::milliseconds kOverwrittenRowInterval{20};
 
 volatile std::sig_atomic_t is_terminating = 0;
 
@@ -117,6 +120,8 @@ class Worker {
         rows_(client_.create_table(
             {options.table_name, 2 * options.worker_count * kColumnCopyCount, chainps::Optimizer::make_sgd(1)})),
         markers_(client_.create_table({options.table_name + "_markers", 1, chainps::Optimizer::make_sgd(1)})),
+        overwritten_(client_.create_table(
+            {options.table_name + "_overwritten", options.worker_count, chainps::Optimizer::make_sgd(1)})),
         step_(client_.get_last_step()) {}
 
   void run_steps() {
@@ -204,8 +209,37 @@ class Worker {
       gradients_[index + 1] = static_cast<float>(-weight);
     }
     marker_ids_ = make_ids(kMarkersPerPush, random_());
-    history_.record_event("push", {{"step", ++step_}, {"ids", ids}, {"weight", weight}, {"marker_ids", marker_ids_}});
-    return {{rows_, ids, gradients_}, {markers_, marker_ids_, marker_gradients_}};
+    Json event{{"step", ++step_}, {"ids", ids}, {"weight", weight}, {"marker_ids", marker_ids_}};
+    std::vector<chainps::TablePush> parts{{rows_, ids, gradients_}, {markers_, marker_ids_, marker_gradients_}};
+    add_overwritten_row(parts, event);
+    history_.record_event("push", event);
+    return parts;
+  }
+
+  [[nodiscard]] uint64_t get_overwritten_id() const {
+    return boot_hash_ + Clock::now().time_since_epoch() / kOverwrittenRowInterval;
+  }
+
+  /// Sets this worker's column to 1, by a gradient or by an assignment that clears the others, or deletes the row.
+  void add_overwritten_row(std::vector<chainps::TablePush>& parts, Json& event) {
+    const uint64_t id = get_overwritten_id();
+    if (std::exchange(overwritten_id_, id) == id) return;
+    const int draw = std::uniform_int_distribution(0, 15)(random_);
+    overwritten_values_.assign(draw == 0 ? 0 : options_.worker_count, 0);
+    chainps::TablePush& part =
+        parts.emplace_back(chainps::TablePush{overwritten_, {&overwritten_id_, 1}, overwritten_values_});
+    event["overwritten_ids"] = Ids{id};
+    if (draw == 0) {
+      part.kind = chainps::WriteKind::kDelete;
+      event["write"] = "delete";
+    } else if (draw == 1) {
+      part.kind = chainps::WriteKind::kAssign;
+      overwritten_values_[options_.worker_index] = 1;
+      event["write"] = "assign";
+    } else {
+      overwritten_values_[options_.worker_index] = -1;
+      event["write"] = "gradient";
+    }
   }
 
   const Options& options_;
@@ -213,10 +247,14 @@ class Worker {
   std::vector<float> gradients_;
   Ids marker_ids_;
   std::vector<float> marker_gradients_ = std::vector<float>(kMarkersPerPush, -1);
+  uint64_t boot_hash_ = std::hash<std::string>{}(read_boot_id());
+  uint64_t overwritten_id_ = get_overwritten_id();  // An earlier process of this worker may have written that row.
+  std::vector<float> overwritten_values_;
   std::vector<float> pulled_values_;  // Outlives `client_`, which writes to it.
   chainps::Client client_;
   chainps::Table rows_;
   chainps::Table markers_;
+  chainps::Table overwritten_;
   uint64_t step_;
   uint64_t iteration_count_ = 0;
   std::mt19937_64 random_{uint64_t{std::random_device{}()} << 32 | std::random_device{}()};
@@ -237,13 +275,13 @@ void run_worker(const Options& options) {
   }
 }
 
-Ids read_marker_ids(const std::string& directory) {
+Ids read_recorded_ids(const std::string& directory, const char* key) {
   Ids ids;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     if (entry.path().extension() != ".jsonl") continue;
     std::ifstream file(entry.path());
     for (std::string line; std::getline(file, line).good();) {  // Skips an unterminated last line.
-      std::ranges::copy(Json::parse(line).value("marker_ids", Ids{}), std::back_inserter(ids));
+      std::ranges::copy(Json::parse(line).value(key, Ids{}), std::back_inserter(ids));
     }
   }
   return ids;
@@ -254,10 +292,14 @@ void run_audit(const Options& options) {
   client.sync();
   const Ids row_ids = make_ids(kRowCount);
   const Json rows = encode_rows(row_ids, pull_values(client, client.get_table(options.table_name), row_ids));
-  const Ids marker_ids = read_marker_ids(options.directory);
-  const Json markers = {{"ids", marker_ids},
-                        {"values", pull_values(client, client.get_table(options.table_name + "_markers"), marker_ids)}};
-  HistoryFile(options, "audit").record_event("audit", {{"rows", rows}, {"markers", markers}});
+  const auto read_rows = [&](const char* table_suffix, const char* key) -> Json {
+    const Ids ids = read_recorded_ids(options.directory, key);
+    return {{"ids", ids}, {"values", pull_values(client, client.get_table(options.table_name + table_suffix), ids)}};
+  };
+  HistoryFile(options, "audit")
+      .record_event("audit", {{"rows", rows},
+                              {"markers", read_rows("_markers", "marker_ids")},
+                              {"overwritten", read_rows("_overwritten", "overwritten_ids")}});
 }
 
 }  // namespace

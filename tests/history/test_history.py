@@ -248,6 +248,29 @@ def test_read_of_an_earlier_state_is_detected(correct_processes, prefix, event_t
     assert set(find_violations(History(processes))) == {expected_check}
 
 
+@pytest.mark.parametrize(
+    ("writes", "values", "is_valid"),
+    [
+        (["assign", "gradient"], [1, 1], True),
+        (["assign", "gradient"], [1, 0], False),
+        (["gradient", "delete"], [0, 0], True),
+        (["gradient", "delete"], [1, 0], False),
+        (["assign", "assign"], [0, 1], True),
+        (["assign", "assign"], [1, 0], False),
+    ],
+)
+def test_overwrite_out_of_real_time_order_is_detected(correct_processes, writes, values, is_valid):
+    processes = copy.deepcopy(correct_processes)
+    (audit,) = get_first_events(processes, "audit")
+    # The last process of worker 1 began after the first of worker 0 had ended.
+    later_events = processes[max(name for name in processes if Path(name).name.startswith("worker-1"))]
+    pushes = [select_events(events, "push")[0] for events in (get_first_events(processes, "worker-0"), later_events)]
+    for push, write in zip(pushes, writes, strict=True):
+        push.update(overwritten_ids=[0], write=write)
+    audit["overwritten"] = {"ids": [0], "values": values}
+    assert set(find_violations(History(processes))) == (set() if is_valid else {"write_order"})
+
+
 @pytest.mark.parametrize("table", ["rows", "markers"])
 def test_checkpoint_with_a_partial_push_is_detected(correct_processes, table):
     processes = copy.deepcopy(correct_processes)
