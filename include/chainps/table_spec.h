@@ -128,6 +128,8 @@ struct LearningRateScale {
 struct TableAlteration {
   std::optional<Optimizer> optimizer;  // With the table's kind and initial_accumulator.
   std::optional<RowPolicy> row_policy;
+  /// For a caller that has derived the other fields from this definition: kConflict if the table has another by then.
+  std::optional<TableSpec> expected_spec = {};
 };
 
 /// Returns the number of float32 values of optimizer state per row. Their layout is:

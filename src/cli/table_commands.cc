@@ -68,13 +68,20 @@ std::string format_settings(const TableSpec& spec) {
 
 void run_alter_table(const AlterationArguments& arguments, const ClusterArguments& cluster) {
   Client client = Client::connect(cluster.cluster_file, {.timeout = cluster.timeout});
-  const TableSpec current = client.get_table(arguments.table_name).get_spec();
-  TableSpec spec = current;
-  for (const auto& edit : arguments.edits) edit(spec);
-  TableAlteration alteration;
-  if (spec.optimizer != current.optimizer) alteration.optimizer = spec.optimizer;
-  if (spec.row_policy != current.row_policy) alteration.row_policy = spec.row_policy;
-  fmt::print("{}", format_settings(client.alter_table(arguments.table_name, alteration).get_spec()));
+  while (true) {
+    const TableSpec current = client.get_table(arguments.table_name).get_spec();
+    TableSpec spec = current;
+    for (const auto& edit : arguments.edits) edit(spec);
+    TableAlteration alteration{.expected_spec = current};
+    if (spec.optimizer != current.optimizer) alteration.optimizer = spec.optimizer;
+    if (spec.row_policy != current.row_policy) alteration.row_policy = spec.row_policy;
+    try {
+      return fmt::print("{}", format_settings(client.alter_table(arguments.table_name, alteration).get_spec()));
+    } catch (const Error& error) {
+      // Each repeat follows another caller's alteration, and a table has only so many.
+      if (error.get_code() != StatusCode::kConflict) throw;
+    }
+  }
 }
 
 class AlterationOptions {

@@ -76,6 +76,13 @@ Call start_pull(ClientCore& core, const std::vector<TablePull>& pulls, SectionKi
   return core.submit_call({std::move(call), PullCommand{std::move(plan)}, collect_tables(pulls)}, deadline);
 }
 
+/// A queue or job that loses rows forgets its progress, and so repeats batches.
+void refuse_system_table(const std::string& name, std::string_view call_name) {
+  if (!is_system_table(name)) return;
+  throw_error(StatusCode::kInvalidArgument, "{} cannot change table {:?}, which holds the state of a queue or job",
+              call_name, name);
+}
+
 struct PreparedPush {
   Call call;
   std::vector<Buffer> fragments;
@@ -132,6 +139,10 @@ PreparedPush prepare_push(ClientCore& core, const std::vector<TablePush>& pushes
 
 Call start_push(ClientCore& core, const std::vector<TablePush>& pushes, SectionKind kind, const PushOptions& options,
                 const Deadline& deadline, Completion completion = {}) {
+  for (const TablePush& push : pushes) {
+    if (push.kind == WriteKind::kDelete)
+      refuse_system_table(get_table_record(core.get_cluster_id(), push.table).spec.name, "delete_rows");
+  }
   PreparedPush push = prepare_push(core, pushes, kind, &options, std::move(completion));
   Submission submission{std::move(push.call), PushCommand{std::move(push.fragments)}, collect_tables(pushes)};
   if (push.shared_rows) submission.command = *std::move(push.shared_rows);
@@ -271,6 +282,9 @@ std::vector<Table> Client::list_tables(Timeout timeout) {
 }
 
 Table Client::alter_table(const std::string& name, const TableAlteration& alteration, Timeout timeout) {
+  // It must stay possible to remove a policy that an earlier release has let such a table have.
+  if (alteration.optimizer || alteration.row_policy.value_or(RowPolicy{}) != RowPolicy{})
+    refuse_system_table(name, "alter_table");
   return request_tables(*core_, "alter_table", TableAction::kAlter, {.name = name}, timeout, alteration).at(0);
 }
 

@@ -47,6 +47,9 @@ void preview_write(const TableSet& tables, const RowTable& table, uint64_t id, c
   table.read_states({&id, 1}, row + spec.dim);
   if (is_transform) {
     transform_row(spec, row, write.values);
+  } else if (write.section->has_flag(kExcludesPadding)) {
+    apply_step_without_padding(spec, tables.get_optimizer(*write.section, table), write.section->learning_rate, id, row,
+                               write.values);
   } else {
     apply_optimizer_steps(tables.get_optimizer(*write.section, table), write.section->learning_rate, spec.dim,
                           {&row, 1}, write.values);

@@ -7,6 +7,7 @@
 #include "range/listing.h"
 #include "wire/bfloat16_frames.h"
 #include "wire/chain_messages.h"
+#include "wire/sections.h"
 
 namespace chainps {
 namespace {
@@ -16,6 +17,22 @@ Body decode_body(const Buffer& entry) {
   std::optional<Body> body = decode_value<Body>(get_body<RequestHeader>(entry));
   CHAINPS_CHECK(body.has_value());
   return *std::move(body);
+}
+
+LogIndex find_awaited_index(const SessionTable& sessions, const Buffer& barrier) {
+  const Arc& arc = get_header<RequestHeader>(barrier).arc;
+  if (barrier.size() == sizeof(RequestHeader)) return sessions.find_oldest_staged_index(arc);
+  const std::vector<TableId> tables = decode_body<BarrierRequest>(barrier).tables;
+  LogIndex oldest_index = kMaxLogIndex;
+  for (const Buffer& fragment : sessions.list_fragments()) {
+    const auto& header = get_header<RequestHeader>(fragment);
+    if (header.index >= oldest_index || !header.arc.overlaps(arc)) continue;
+    for_each_section(fragment, [&](const Section& section) {
+      if (!section.header.has_flag(kOrderedWrite) && std::ranges::binary_search(tables, section.header.table))
+        oldest_index = header.index;
+    });
+  }
+  return oldest_index;
 }
 
 Buffer convert_rows(const Buffer& entry, Buffer reply) {
@@ -91,9 +108,7 @@ Buffer RangeState::answer_entry(const Buffer& entry, const Outcome& outcome, Ser
     case Operation::kPull:
       return tables.answer_pull(entry, (get_header<RequestHeader>(entry).flags & kBfloat16Reply) != 0);
     case Operation::kBarrier:
-      return encode_reply(
-          entry,
-          {ReplyCode::kOk, BarrierReply{sessions.find_oldest_staged_index(get_header<RequestHeader>(entry).arc)}});
+      return encode_reply(entry, {ReplyCode::kOk, BarrierReply{find_awaited_index(sessions, entry)}});
     case Operation::kDigest:
       return encode_reply(entry, compute_digest(*this, decode_body<RowCursor>(entry), server));
     case Operation::kListRows:

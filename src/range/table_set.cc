@@ -64,7 +64,7 @@ void write_slice(const TableSet& tables, const RequestHeader& fragment, const Se
   if (header.has_gradients()) {
     for (int count = get_apply_count(fragment, table.get_spec()); count > 0; --count) {
       table.update_found_rows(found, values, tables.get_optimizer(header, table), header.learning_rate,
-                              tables.get_admission(header, table));
+                              tables.get_admission(header, table), header.has_flag(kExcludesPadding));
     }
   } else if (header.kind == SectionKind::kDelete) {
     if (!is_bug_seeded("lose_deletion")) table.delete_rows(found.ids);
@@ -256,7 +256,8 @@ void TableSet::drop_table(TableId table) {
 void TableSet::apply_time_entry(const TimeEntry& entry) {
   is_creation_suspended_ = entry.is_creation_suspended;
   if (!entry.advances_time) return;
-  set_write_time(std::max(time_, ++clock_time_));
+  clock_time_ += 1 + entry.idle_seconds;
+  set_write_time(std::max(time_, clock_time_));
   for (const TableId table : expiring_tables_) {
     if (const auto ttl_s = get_row_policy(table).ttl_s) {
       raise_cutoff(table, compute_ttl_cutoff(clock_time_, *ttl_s), ExpiryCause::kTtl);

@@ -11,6 +11,7 @@
 #include "base/constant_dim.h"
 #include "base/error.h"
 #include "base/simd.h"
+#include "base/tensor_blocks.h"
 #include "base/value_check.h"
 
 namespace chainps {
@@ -234,6 +235,16 @@ void apply_optimizer_steps(const Optimizer& optimizer, float learning_rate, size
         apply_weight_decay(optimizer, learning_rate, {rows[index], dim}, gradients + index * dim, storage.data());
     apply_steps_without_decay(optimizer, learning_rate, dim, rows.subspan(index, 1), gradient, prefetcher);
   }
+}
+
+void apply_step_without_padding(const TableSpec& spec, const Optimizer& optimizer, float learning_rate, uint64_t id,
+                                float* row, const float* gradient) {
+  const std::optional<PartialBlock> block = find_row_wise_partial_block(spec);
+  const size_t dim = block && block->id == id ? block->used_count : spec.dim;
+  // The state of such a row is one accumulator, which must follow its values.
+  if (dim < spec.dim) std::swap(row[dim], row[spec.dim]);
+  apply_optimizer_steps(optimizer, learning_rate, dim, {&row, 1}, gradient);
+  if (dim < spec.dim) std::swap(row[dim], row[spec.dim]);
 }
 
 void prepare_warm_start(const TableSpec& spec, float* state) {

@@ -14,6 +14,10 @@ namespace chainps {
 void apply_optimizer_steps(const Optimizer& optimizer, float learning_rate, size_t dim, std::span<float* const> rows,
                            const float* gradients, RowPrefetcher* prefetcher = nullptr);
 
+/// Takes one step on the row of `id`. That of a PartialBlock is the step of a row without the padding.
+void apply_step_without_padding(const TableSpec& spec, const Optimizer& optimizer, float learning_rate, uint64_t id,
+                                float* row, const float* gradient);
+
 /// Turns the initial `state` of a row into one from which steps continue at the row's values, whatever they are.
 void prepare_warm_start(const TableSpec& spec, float* state);
 

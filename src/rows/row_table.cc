@@ -198,9 +198,14 @@ void RowTable::finish_batch() {
 }
 
 void RowTable::update_found_rows(const FoundRows& found, const float* gradients, const Optimizer& optimizer,
-                                 float learning_rate, const RowAdmission& admission) {
+                                 float learning_rate, const RowAdmission& admission, bool excludes_padding) {
   prepare_writes(found, admission);
-  apply_optimizer_steps(optimizer, learning_rate, spec_.dim, found.rows, gradients, found.prefetcher);
+  if (!excludes_padding)
+    return apply_optimizer_steps(optimizer, learning_rate, spec_.dim, found.rows, gradients, found.prefetcher);
+  for (size_t index = 0; index < found.ids.size(); ++index) {
+    if (float* row = found.rows[index])
+      apply_step_without_padding(spec_, optimizer, learning_rate, found.ids[index], row, gradients + index * spec_.dim);
+  }
 }
 
 void RowTable::transform_found_rows(const FoundRows& found, const float* coefficients) {

@@ -111,9 +111,9 @@ class RowTable {
   // For a caller that looks up the rows of several tables together. Only finish_batch() invalidates FoundRows.
   void read_found_rows(const FoundRows& found, float* values) const;
   void read_found_states(const FoundRows& found, float* states) const;
-  /// Takes one optimizer step per admitted id, in order.
+  /// Takes one optimizer step per admitted id, in order. `excludes_padding`: see apply_step_without_padding().
   void update_found_rows(const FoundRows& found, const float* gradients, const Optimizer& optimizer,
-                         float learning_rate, const RowAdmission& admission);
+                         float learning_rate, const RowAdmission& admission, bool excludes_padding = false);
   /// Calls transform_row() with 2 * dim `coefficients` per id. A new row starts from its initial values.
   void transform_found_rows(const FoundRows& found, const float* coefficients);
   /// Overwrites the values, and resets the optimizer state. With `is_warm_start`, steps continue from these values.

@@ -25,7 +25,7 @@ void KnownTables::update_fragment(const Buffer& fragment, const ScaledParts& sca
     if (table == nullptr || !section.has_gradients()) continue;
     section.definition_version = table->get_version();
     const float rate = table->spec.optimizer.learning_rate;
-    if (section.has_default_learning_rate != 0) {
+    if (section.has_flag(kDefaultLearningRate)) {
       section.learning_rate = rate;
     } else if (const ScaledPart* part = find_element(scaled_parts, section.table, &ScaledPart::table)) {
       section.learning_rate = rate == part->scale.declared_rate ? part->learning_rate : rate * part->scale.factor;

@@ -4,8 +4,6 @@
 #include <atomic>
 #include <bit>
 #include <cmath>
-#include <functional>
-#include <numeric>
 
 #include "base/error.h"
 #include "base/hash.h"
@@ -17,32 +15,32 @@
 namespace chainps {
 namespace {
 
-/// RequestHeader::sequence, until the push has one. It spares the I/O thread a scan of each push's sections.
-constexpr uint64_t kOrderedWriteMark = UINT64_MAX;
-
 bool needs_real_time_order(const PushPart& part) {
   return part.kind != SectionKind::kGradients && !part.ids.empty() && !is_system_table(part.table->spec.name);
 }
 
 bool needs_row_wise_padding(const PushPart& part) {
-  const TableSpec& spec = part.table->spec;
-  return part.kind == SectionKind::kGradients && !spec.tensor_shape.empty() &&
-         spec.optimizer.kind == OptimizerKind::kRowWiseAdagrad;
+  return part.kind == SectionKind::kGradients && find_row_wise_partial_block(part.table->spec);
 }
 
 RowPartition partition_rows(const RangeIndex& ranges, std::span<const PushPart> parts, ThreadPool* pool) {
   std::vector<RowPartition::Part> id_parts;
   id_parts.reserve(parts.size());
+  const bool is_ordered = std::ranges::any_of(parts, needs_real_time_order);
   for (const PushPart& part : parts) {
     const TableSpec& spec = part.table->spec;
     const uint32_t dim = get_section_dim(spec, part.kind);
     const float learning_rate = part.learning_rate.value_or(spec.optimizer.learning_rate);
+    const bool excludes_padding = needs_row_wise_padding(part) && ranges.get_active_version() >= kPaddingVersion;
+    const auto flags =
+        static_cast<uint8_t>((part.learning_rate ? 0 : kDefaultLearningRate) |
+                             (excludes_padding ? kExcludesPadding : 0) | (is_ordered ? kOrderedWrite : 0));
     id_parts.push_back({{.table = part.table->id,
                          .kind = part.kind,
                          .dim = dim,
                          .learning_rate = learning_rate,
                          .definition_version = part.table->get_version(),
-                         .has_default_learning_rate = !part.learning_rate},
+                         .flags = flags},
                         part.ids,
                         sizeof(uint64_t) + dim * sizeof(float)});
   }
@@ -102,13 +100,12 @@ void check_values(const Section& section, std::span<const Value> values, const P
 }
 
 /// Row-wise Adagrad averages the squares of a whole block's gradients. Padding that has the mean square of the tensor's
-/// elements leaves that average unchanged.
+/// elements leaves that average unchanged. Only a section without kExcludesPadding needs it.
 void pad_row_wise_gradients(std::span<const uint64_t> ids, std::span<float> values, const TableSpec& spec) {
-  const uint64_t element_count = count_elements(spec.tensor_shape);
-  const auto last_id = std::ranges::find(ids, element_count / spec.dim);
+  const auto [id, used_count] = find_row_wise_partial_block(spec).value();
+  const auto last_id = std::ranges::find(ids, id);
   if (last_id == ids.end()) return;
   const std::span<float> block = values.subspan((last_id - ids.begin()) * spec.dim, spec.dim);
-  const size_t used_count = element_count % spec.dim;
   double square_sum = 0;
   for (const double gradient : block.first(used_count)) square_sum += gradient * gradient;
   std::ranges::fill(block.subspan(used_count),
@@ -138,7 +135,8 @@ uint64_t fill_section(const Section& section, const RowSlice& slice, const PushP
                             ? gather_rows(slice, dim, part.bfloat16_values, sums_duplicates, values.data())
                             : gather_rows(slice, dim, part.values, sums_duplicates, values.data());
   check_values<float>(section, values, part);
-  if (needs_row_wise_padding(part)) pad_row_wise_gradients(section.ids, values, part.table->spec);
+  if (needs_row_wise_padding(part) && !section.header.has_flag(kExcludesPadding))
+    pad_row_wise_gradients(section.ids, values, part.table->spec);
   if (section.header.is_bfloat16()) encode_bfloat16(values, bfloat16_output);
   return hash;
 }
@@ -172,11 +170,7 @@ ScaledParts list_scaled_parts(std::span<const PushPart> parts) {
 }
 
 bool is_ordered_write(const Buffer& fragment) {
-  return get_header<RequestHeader>(fragment).sequence == kOrderedWriteMark;
-}
-
-uint64_t count_elements(const std::vector<uint64_t>& shape) {
-  return std::accumulate(shape.begin(), shape.end(), uint64_t{1}, std::multiplies());
+  return view_section(get_body<RequestHeader>(fragment).data()).header.has_flag(kOrderedWrite);
 }
 
 std::vector<Buffer> build_push(const RangeIndex& ranges, std::span<const PushPart> parts,
@@ -193,13 +187,11 @@ std::vector<Buffer> build_push(const RangeIndex& ranges, std::span<const PushPar
       fragments.emplace_back(partition.take_request(rest, options.request_bytes), fragment_index);
   }
 
-  const uint64_t mark = std::ranges::any_of(parts, needs_real_time_order) ? kOrderedWriteMark : 0;
   std::vector<Buffer> requests(fragments.size());
   std::atomic<uint64_t> hash_sum = 0;
   run_parallel(options.pool, fragments.size(), [&](size_t index) {
     RowSlice rest = fragments[index].first;
     requests[index] = partition.build_request({.operation = Operation::kStage,
-                                               .sequence = mark,
                                                .total_row_count = static_cast<uint32_t>(partition.get_row_count()),
                                                .fragment_index = fragments[index].second},
                                               rest);

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/tensor_blocks.h"
 #include "session/known_tables.h"
 #include "session/row_partition.h"
 
@@ -37,10 +38,8 @@ std::vector<Buffer> build_push(const RangeIndex& ranges, std::span<const PushPar
 
 ScaledParts list_scaled_parts(std::span<const PushPart> parts);
 
-/// Whether a fragment of build_push(), which has not been sent, belongs to an ordered write: a push that has anything
+/// Whether a fragment of build_push() belongs to an ordered write: a push that has anything
 /// but gradients for a table that is no system table. Queues and jobs order their own rows, by leases and fences.
 bool is_ordered_write(const Buffer& fragment);
-
-uint64_t count_elements(const std::vector<uint64_t>& shape);
 
 }  // namespace chainps

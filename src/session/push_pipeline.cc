@@ -142,14 +142,13 @@ bool PushPipeline::pass_barrier(const Push& push) {
       push.order_phase == OrderPhase::kNeedsBarrier || push.order_phase == OrderPhase::kInBarrier;
   if (!needs_barrier || push.fragments.empty()) return true;
   if (barrier_) return false;
-  std::set<Arc> arcs;
+  BarrierScope scope;
   for (Push& write : pushes_) {
     if (write.order_phase != OrderPhase::kNeedsBarrier) continue;
     write.order_phase = OrderPhase::kInBarrier;
-    for (const Buffer& fragment : write.fragments) arcs.insert(get_header<RequestHeader>(fragment).arc);
+    for (const Buffer& fragment : write.fragments) scope.add_fragment(fragment);
   }
-  barrier_.emplace(router_, std::bind_front(&PushPipeline::handle_barrier, this),
-                   std::vector(arcs.begin(), arcs.end()));
+  barrier_.emplace(router_, std::bind_front(&PushPipeline::handle_barrier, this), std::move(scope));
   barrier_->start();
   return false;
 }

@@ -3,6 +3,8 @@
 #include "base/containers.h"
 #include "session/router.h"
 #include "wire/codec.h"
+#include "wire/listing_messages.h"
+#include "wire/sections.h"
 
 namespace chainps {
 namespace {
@@ -33,14 +35,28 @@ void BatchCall::send_requests() {
   for (Buffer& request : requests_) send_request(std::move(request));
 }
 
+void BarrierScope::add_fragment(const Buffer& fragment) {
+  arcs.insert(get_header<RequestHeader>(fragment).arc);
+  for_each_section(fragment, [this](const Section& section) {
+    if (!section.header.has_gradients()) tables.insert(section.header.table);
+  });
+}
+
 // Invariant: after sync(), every range knows the worker's commit. A checkpoint's cut is each worker's highest commit at
 // any range's stop mark, so a cut that has a push begun after the sync() also has this worker's pushes before it.
 void BarrierCall::send_requests() {
   const Router& router = get_router();
-  for (const Arc& arc : arcs_) {
-    send_request(make_request(
+  for (const Arc& arc : scope_.arcs) {
+    send_request(build_barrier(
         {.operation = Operation::kBarrier, .arc = arc, .worker = router.get_worker(), .commit = router.get_commit()}));
   }
+}
+
+Buffer BarrierCall::build_barrier(const RequestHeader& header) const {
+  const bool has_body =
+      !scope_.tables.empty() && get_router().get_routes().get_map().active_version >= kTableBarrierVersion;
+  return has_body ? encode_frame(header, BarrierRequest{{scope_.tables.begin(), scope_.tables.end()}})
+                  : make_request(header);
 }
 
 // A poll's tag is the index of the range's first barrier.
@@ -51,7 +67,7 @@ void BarrierCall::handle_success(const Reply& reply) {
   get_router().schedule_map_poll();
   const RangeConfig* lost_range = find_element(get_router().get_routes().get_map().ranges, true, &RangeConfig::is_lost);
   const Arc arc = lost_range != nullptr ? lost_range->arc : reply.arc;
-  send_request(make_request({.operation = Operation::kBarrier, .arc = arc}), to_underlying(first_index),
+  send_request(build_barrier({.operation = Operation::kBarrier, .arc = arc}), to_underlying(first_index),
                kBarrierPollInterval);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -40,17 +41,27 @@ class BatchCall final : public RangeCall {
   std::vector<Buffer> requests_;
 };
 
-/// Polls the ranges in `arcs` until each fragment that was staged there before the call is applied or dropped.
+/// The fragments that some overwrites must follow: those in their ranges, for their tables.
+struct BarrierScope {
+  std::set<Arc> arcs;
+  std::set<TableId> tables;  // Empty: all.
+
+  void add_fragment(const Buffer& fragment);
+};
+
+/// Polls ranges until each fragment in `scope` that was staged before the call is applied or dropped. With tables, it
+/// may ignore the fragments that BarrierRequest does not cover.
 class BarrierCall final : public RangeCall {
  public:
-  BarrierCall(Router& router, Completion completion, std::vector<Arc> arcs = {Arc{}})
-      : RangeCall(router, std::move(completion)), arcs_(std::move(arcs)) {}
+  BarrierCall(Router& router, Completion completion, BarrierScope scope = {.arcs = std::set{Arc{}}})
+      : RangeCall(router, std::move(completion)), scope_(std::move(scope)) {}
 
  private:
   void send_requests() override;
   void handle_success(const Reply& reply) override;
+  [[nodiscard]] Buffer build_barrier(const RequestHeader& header) const;
 
-  std::vector<Arc> arcs_;
+  BarrierScope scope_;
 };
 
 }  // namespace chainps

@@ -4,7 +4,7 @@
 
 namespace chainps {
 
-RangeIndex::RangeIndex(const ClusterMap& map) {
+RangeIndex::RangeIndex(const ClusterMap& map) : active_version_(map.active_version) {
   // With at least 8 buckets per range, most lookups need no step.
   const int bucket_bits = std::bit_width(map.ranges.size()) + 3;
   bucket_shift_ = 64 - bucket_bits;

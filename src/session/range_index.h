@@ -13,6 +13,7 @@ class RangeIndex {
   explicit RangeIndex(const ClusterMap& map);
 
   [[nodiscard]] size_t get_range_count() const { return arcs_.size(); }
+  [[nodiscard]] uint32_t get_active_version() const { return active_version_; }
   [[nodiscard]] const Arc& get_arc(size_t range_index) const { return arcs_[range_index]; }
 
   [[nodiscard]] uint32_t find_range_index(RingPosition position) const {
@@ -22,6 +23,7 @@ class RangeIndex {
   }
 
  private:
+  uint32_t active_version_;
   std::vector<Arc> arcs_;
   int bucket_shift_;
   std::vector<uint32_t> bucket_starts_;  // The index of the range that contains each bucket's first position.

@@ -159,7 +159,8 @@ void RouteTable::adopt_map(const ClusterMap& map) {
   }
 
   for (auto& [key, peer] : unused_peers) close_peer(peer);
-  if (have_arcs_changed) range_index_ = std::make_shared<RangeIndex>(map);
+  if (have_arcs_changed || range_index_->get_active_version() != map.active_version)
+    range_index_ = std::make_shared<RangeIndex>(map);
   routes_ = std::move(routes);
   map_ = map;
   prefetch_server_addresses(transport_, map);

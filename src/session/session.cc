@@ -1,5 +1,6 @@
 #include "session/session.h"
 
+#include "base/error.h"
 #include "base/test_hooks.h"
 #include "session/backoff.h"
 #include "session/session_compaction.h"
@@ -287,6 +288,8 @@ void Session::alter_table(CallId call, const TableRequest& request, const TableA
     const bool is_recorded =
         request.action == TableAction::kAlter && table.get_spec(request.version + 1) == request.spec;
     if (!is_recorded && spec != table.spec) {
+      if (alteration.expected_spec && *alteration.expected_spec != table.spec)
+        return finish_call(call, make_status(StatusCode::kConflict, "table {:?} was altered meanwhile", spec.name));
       const TableRequest swap{
           .action = TableAction::kAlter, .spec = spec, .table = table.id, .version = table.get_version()};
       return alter_table(call, swap, alteration, tables);

@@ -7,7 +7,7 @@
 #include "ring/arc.h"
 #include "wire/request.h"
 
-// The bodies of kListRows and kListSessions, which change no state.
+// The bodies of kListRows, kListSessions and kBarrier, which change no state.
 namespace chainps {
 
 inline constexpr uint32_t kMaxListedIdCount = 8192;
@@ -23,6 +23,14 @@ struct ListRowsReply {
   uint64_t row_count = 0;  // Of the table in this range, including expired rows that are not swept yet.
   std::optional<RingPosition> next_position;  // Nullopt after the last row.
   std::vector<uint64_t> ids;
+};
+
+inline constexpr uint32_t kTableBarrierVersion = 5;
+
+/// The optional body of kBarrier, since kTableBarrierVersion. The reply then covers only the fragments for these tables
+/// whose push may have been acknowledged.
+struct BarrierRequest {
+  std::vector<TableId> tables;  // Sorted.
 };
 
 struct WorkerStep {

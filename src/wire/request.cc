@@ -116,11 +116,12 @@ Status validate_request(const Buffer& frame) {
       return validate_body<ListRowsRequest>(frame);
     case Operation::kAdvanceTime:
       return validate_body<TimeEntry>(frame);
+    case Operation::kBarrier:
+      return frame.size() > sizeof(RequestHeader) ? validate_body<BarrierRequest>(frame) : Status{};
     case Operation::kListSessions:
     case Operation::kCommit:
     case Operation::kResolve:
     case Operation::kCloseSession:
-    case Operation::kBarrier:
     case Operation::kAdvanceWriteTime:
       return validate_body<EmptyBody>(frame);
   }

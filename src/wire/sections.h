@@ -49,6 +49,15 @@ inline uint32_t get_section_dim(const TableSpec& spec, SectionKind kind) {
   return kind == SectionKind::kTransform || is_conditional(kind) ? 2 * dim : dim;
 }
 
+/// SectionHeader::flags: the client replaces learning_rate when it changes the definition_version.
+inline constexpr uint8_t kDefaultLearningRate = 1;
+/// SectionHeader::flags, since kPaddingVersion: the padding of a tensor's last block counts neither in its norm nor in
+/// its step. The sender decides that, so that replicas of different builds agree.
+inline constexpr uint8_t kExcludesPadding = 2;
+inline constexpr uint32_t kPaddingVersion = 5;
+/// SectionHeader::flags, in all sections of a push that is acknowledged only once it is applied. See PushPipeline.
+inline constexpr uint8_t kOrderedWrite = 4;
+
 struct SectionHeader {
   TableId table{};
   SectionKind kind{};
@@ -56,9 +65,10 @@ struct SectionHeader {
   uint32_t dim = 0;
   float learning_rate = 0;                   // For kGradients. The client fills in the table's default.
   DefinitionVersion definition_version = 0;  // For gradients. See TableRecord.
-  uint8_t has_default_learning_rate = 0;     // If 1, the client replaces learning_rate when it changes the version.
-  uint8_t skips_new_rows = 0;                // Only in a staged fragment. See TableSet::mark_skipped_sections().
+  uint8_t flags = 0;
+  uint8_t skips_new_rows = 0;  // Only in a staged fragment. See TableSet::mark_skipped_sections().
 
+  [[nodiscard]] bool has_flag(uint8_t flag) const { return (flags & flag) != 0; }
   [[nodiscard]] bool is_read() const { return kind == SectionKind::kRead || kind == SectionKind::kReadState; }
   [[nodiscard]] bool is_bfloat16() const { return kind == SectionKind::kBfloat16Gradients; }
   [[nodiscard]] bool has_gradients() const { return kind == SectionKind::kGradients || is_bfloat16(); }

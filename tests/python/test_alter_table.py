@@ -1,5 +1,6 @@
 """alter_table, and the hyperparameter weight_decay."""
 
+import concurrent.futures
 import dataclasses
 import subprocess
 import threading
@@ -175,3 +176,45 @@ def test_an_altered_definition_survives_a_restart_a_restore_and_an_export(tmp_pa
         subprocess.run(["chainps", "export", tmp_path / "checkpoint", "--output", tmp_path / "export"], check=True)
         subprocess.run(["chainps", "import", tmp_path / "export", "--cluster", cluster.cluster_file], check=True)
         check_definition(client)
+
+
+def test_simultaneous_commands_keep_each_others_settings(cluster, client, table):
+    with concurrent.futures.ThreadPoolExecutor(4) as executor:
+        for value in range(100_000, 100_008):
+            options = [f"--{option}={value}" for option in ("ttl-s", "max-row-count", "learning-rate", "weight-decay")]
+            results = executor.map(lambda option: run_alter_table(cluster, table.name, option), options)
+            assert [result.stderr for result in results if result.returncode != 0] == []
+            altered = client.get_table(table.name)
+            assert altered.row_policy == chainps.RowPolicy(ttl_s=value, max_row_count=value)
+            assert altered.optimizer == chainps.SGD(lr=value, weight_decay=value)
+
+
+def test_the_tables_of_queues_and_jobs_refuse_alterations_and_deletions(client, name):
+    client.create_queue(name).add_shards(["a"])
+    client.create_table(f"chainps.job/{name}", 1)
+    tables = [table for table in client.list_tables() if table.name.startswith("chainps.")]
+    assert len(tables) >= 6
+    for table in tables:
+        with pytest.raises(chainps.InvalidArgumentError, match="holds the state of a queue or job"):
+            client.alter_table(table.name, row_policy=chainps.RowPolicy(ttl_s=1))
+        with pytest.raises(chainps.InvalidArgumentError, match="holds the state of a queue or job"):
+            table.delete_rows([0])
+        client.alter_table(table.name, row_policy=chainps.RowPolicy())
+    assert client.get_queue(name).get_progress().pending_count == 1
+
+
+@pytest.mark.parametrize("element_count", [257, 300])
+def test_the_padding_of_a_tensor_counts_neither_in_its_decay_nor_in_its_norm(client, name, element_count):
+    optimizer = chainps.RowWiseAdagrad(lr=0.1, weight_decay=0.1, max_gradient_norm=1)
+    tensor = client.create_tensor(name, (element_count,), optimizer, chainps.Constant(1))
+    reference = client.create_table(f"{name}.reference", element_count - 256, optimizer, chainps.Constant(1))
+    gradient = np.full(element_count, -0.05, np.float32)
+    gradient[-1] = 0.75
+    updates = {tensor: (None, gradient), reference: (0, gradient[256:])}
+    for _ in range(10):
+        client.push(updates)
+        rows = client.push_pull(updates, {tensor: None, reference: 0})
+        assert (rows[tensor][256:] == rows[reference]).all()
+    gradient[-1] = 1.01
+    with pytest.raises(chainps.InvalidArgumentError, match=r"block 1 has norm 1\.0"):
+        tensor.push(None, gradient)

@@ -145,6 +145,51 @@ TEST(RowLifecycle, DowntimeDoesNotCount) {
   run_scenario(options, script, 3);
 }
 
+TEST(RowLifecycle, TheDowntimeOfAnotherRangeDoesNotCount) {
+  const auto script = [](Scenario& scenario) {
+    ExpiringTable table(scenario);
+    table.churn_for(1s);
+    std::vector<RuleId> rules;
+    for (const ServerId member : scenario.get_range().members)
+      rules.push_back(scenario.isolate_process(scenario.cluster.get_server(member)));
+    scenario.scheduler.run_for(4 * kTtl);
+    table.add_downtime(4 * kTtl - 2s);  // The managers need a moment to notice it.
+    for (const RuleId rule : rules) scenario.network.remove_rule(rule);
+    EXPECT_GT(table.check_rows(), 0);
+    scenario.wait_for_repair();
+    scenario.scheduler.run_for(kTtl + 3s);
+    EXPECT_EQ(table.check_rows(), 0);
+  };
+  run_scenario({.cluster = {.server_count = 6, .range_count = 6}, .workload = {.worker_count = 1}}, script, 3);
+}
+
+TEST(RowLifecycle, IdleTimeCountsTowardsATtlThatIsAddedLater) {
+  const auto script = [](Scenario& scenario) {
+    TableRecord table;
+    const auto store_table = [&](const TableRecord& record) { table = record; };
+    Worker& worker = scenario.open_worker("idle");
+    scenario.wait_for_success(worker.request_tables(TableAction::kCreate, {"item", 1}, store_table));
+    for (const uint64_t id : {1, 2}) {
+      scenario.wait_for_success(worker.push({}, {.table = &table, .ids = {id}}));
+      scenario.scheduler.run_for(20s);
+    }
+    scenario.wait_for_success(
+        worker.request_tables(TableAction::kAlter, {"item"}, store_table, {.row_policy = RowPolicy{.ttl_s = 30}}));
+    const auto list_ids_after = [&](Duration duration) {
+      scenario.scheduler.run_for(duration);
+      std::vector<uint64_t> ids;
+      bool is_listed = false;
+      worker.get_session().run_range_call<ListIdsCall>([&](const Status&) { is_listed = true; }, table.id, ids);
+      scenario.wait_until("the listing", [&] { return is_listed; });
+      return ids;
+    };
+    EXPECT_EQ(list_ids_after(2s), std::vector<uint64_t>{2});
+    EXPECT_EQ(list_ids_after(7900ms), std::vector<uint64_t>{2});
+    EXPECT_EQ(list_ids_after(4s), std::vector<uint64_t>{});
+  };
+  run_scenario({.cluster = {.range_count = 1}, .workload = {.worker_count = 0}}, script, 3);
+}
+
 TEST(RowLifecycle, AnAlterationOfADeadWorkerTakesEffectEverywhereOrNowhere) {
   for (const FrameFilter& filter : {match_frames(FrameType::kTableRequest), match_frames(Operation::kCreateTable)}) {
     const auto script = [&](Scenario& scenario) {

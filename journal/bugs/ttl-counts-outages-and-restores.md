@@ -1,0 +1,10 @@
+# Rows expired while no worker could write them
+
+- **Found by:** independent, model-run checks of the row store and of checkpoints.
+- **Symptom:** Three of six servers stopped for 16 s, and 1,629 of 2,000 rows with `ttl_s=10` were lost, although a worker wrote them five times a second.
+  A slow restore reported success with an empty table.
+- **Cause:** A head advanced its time whenever its own range served. A push needs all ranges, and no worker connects during a restore.
+- **Fix:** No head advances its time while the map has a range without available members, or a sealed one. A restored range starts its clock at the first
+  worker's connection, which it sees in its own session records, so that needs no new message.
+- **Cost:** Rows expire later by such time, and `max_row_count` evicts nothing meanwhile.
+- **Test:** `RowLifecycle.TheDowntimeOfAnotherRangeDoesNotCount` in the simulator, and tests/cluster/test_row_expiry.py.
