@@ -35,6 +35,9 @@ class _SnapshotTable:
     def get_id(self) -> int:
         return self._id
 
+    def get_first_learning_rate(self) -> float:
+        return self.get_spec().optimizer.learning_rate
+
 
 class _CompletedFuture:
     """Stands for the `_native.Future` of a pull."""

@@ -167,6 +167,9 @@ class Client:
         ] = {}  # By owner. Each raises if a saved state was modified.
         self._sync_handlers: list[Callable[[], None]] = []  # Each updates local copies after a sync.
         self._close_handlers: list[Callable[[], None]] = []  # Each sends local training, unless the program has failed.
+        self._checkpoint_handlers: list[Callable[[], None]] = []  # Each sends local training.
+        # A job sets it. It receives this client and the parts of a push, and may refuse them.
+        self._check_push_outside_batch: Callable[[Client, list[_native.Push]], None] | None = None
         self._get_shard_holder: Callable[[], ShardHolder | None] = lambda: None  # Of the last iteration over a queue.
         self._rollback_handlers: list[
             Callable[[], None]
@@ -427,6 +430,8 @@ class Client:
             raise InvalidArgumentError("directory must not be empty")
         if parent is not None:
             parent = os.fsdecode(check_type("parent", parent, str | os.PathLike, "a path"))
+        for handler in list(self._checkpoint_handlers):
+            handler()
         self.flush()
         # The command saves whichever model the cluster has. These calls raise if a rollback has replaced this client's.
         self._native.list_tables(convert_timeout(None))
@@ -560,6 +565,7 @@ class Client:
         self._release_shards()
         self._close_handlers.clear()
         self._sync_handlers.clear()
+        self._checkpoint_handlers.clear()
         self._setups.clear()
         self._state_checks.clear()
         for owner in list(self._deferred_writes):
@@ -604,6 +610,8 @@ class Client:
         window, receipt = self._get_push_window(), _native.PushReceipt()
         if window is not self._push_window and not is_write and not is_assignment:
             _refuse_push_beside_open_batch(self._push_window)
+        if window is None and step is None and not is_write and self._check_push_outside_batch:
+            self._check_push_outside_batch(self, pushes)
         if window is None and step is None and not is_assignment and not self._is_auxiliary:
             _refuse_push_in_repeated_batch()
         if window is not None and not window.admit_push(pushes, convert_step(step), timeout, is_write, receipt):

@@ -95,3 +95,50 @@ def test_nan_never_reaches_the_servers(cluster, name):
 def test_a_job_refuses_it(cluster, name):
     with cluster.connect(name) as client, pytest.raises(chainps.UnsupportedOperationError, match="AveragedDense"):
         resume(client, {"model": torch.nn.Sequential(build_counter(client, name))})
+
+
+@pytest.mark.parametrize("usage", ["layer", "functional", "unfrozen"])
+def test_synchronizes_however_its_layers_are_used(cluster, name, usage):
+    for expected_count in (8, 16):
+        with open_attempt(cluster, None) as client:
+            model = build_counter(client, name, sync_interval=4)
+            if usage == "unfrozen":
+                model.requires_grad_(False)(torch.ones(1))
+                model.requires_grad_(True)
+            for _ in range(10):
+                model.zero_grad()
+                function = {"layer": model.module, "unfrozen": model}.get(usage, model.module.weight.mv)
+                function(torch.ones(1)).neg().backward()
+                torch.optim.SGD(model.parameters(), 1).step()
+            crash_if(True)
+        assert read_counter(cluster, name) == expected_count
+
+
+def test_reading_the_state_does_not_end_the_setup(cluster, name):
+    for expected_count in (0, 3):
+        with cluster.connect() as client:
+            model = build_counter(client, name)
+            assert model.state_dict()["module.weight"].item() == expected_count
+            torch.nn.init.zeros_(model.module.weight)
+            increment_counter(model, 3)
+    assert read_counter(cluster, name) == 6
+
+
+def test_checkpoint_has_the_change_of_its_caller(client, name, tmp_path):
+    increment_counter(build_counter(client, name), 3)
+    client.save_checkpoint(tmp_path)
+    with chainps.open_checkpoint(tmp_path) as snapshot:
+        assert snapshot.get_table(f"{name}.weight").pull().item() == 3
+
+
+def test_evaluator_does_not_count_as_a_worker(cluster, name):
+    with cluster.connect() as client, cluster.connect() as evaluator:
+        increment_counter(build_counter(client, name), 4)
+        build_counter(evaluator, name).eval()(torch.ones(1))
+    assert read_counter(cluster, name) == 4
+
+
+def test_shared_session_is_refused(client, name, monkeypatch):
+    monkeypatch.setattr(client, "ranks_per_session", 2)
+    with pytest.raises(chainps.UnsupportedOperationError, match="shared session"):
+        build_counter(client, name)

@@ -11,7 +11,7 @@ import torch
 import chainps
 from chainps.table import pull_counts
 
-pytest.importorskip("torch", minversion="2.3")
+pytest.importorskip("torch", minversion="2.6")
 
 from torch.nn import functional
 
@@ -106,6 +106,14 @@ def test_inverse_indices_expand_shared_bags(client, name):
     features = KeyedJaggedTensor({"history": 3, "user": 1, "item": 2}, "cpu", (["history", "user", "item"], indices))
     columns = pool_features(configs, copy_weights(collection), features, is_weighted=False)
     expected = torch.cat([column[indices[row]] for column, row in zip(columns, [1, 2, 0, 2], strict=True)], 1)
+    torch.testing.assert_close(collection(features).values, expected)
+
+
+def test_table_may_list_a_feature_twice(client, name):
+    configs = [Config("item", 1, ["item", "item"]), Config("user", 2, [])]
+    collection = EmbeddingBagCollection(configs, client=client, prefix=name)
+    features = KeyedJaggedTensor({"user": 4, "item": 4})
+    expected = torch.cat(pool_features(configs, copy_weights(collection), features, is_weighted=False), 1)
     torch.testing.assert_close(collection(features).values, expected)
 
 

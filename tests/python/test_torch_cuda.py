@@ -2,6 +2,7 @@
 
 import copy
 import io
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
@@ -9,7 +10,7 @@ import torch
 import chainps
 from chainps.table import pull_counts
 
-pytest.importorskip("torch", minversion="2.3")
+pytest.importorskip("torch", minversion="2.6")
 
 from torch import nn
 
@@ -255,3 +256,61 @@ def test_cuda_graph_cannot_capture_a_pull(client, name):
         torch.cuda.graph(torch.cuda.CUDAGraph()),
     ):
         module(ids + 0)
+
+
+def test_threads_share_a_collection(client, name, device):
+    model, reference = make_models(client, name, device)
+    batches = [make_batch(device) for _ in range(200)]
+    with ThreadPoolExecutor(4) as executor:
+        losses = list(executor.map(torch.no_grad()(model.eval()), batches))
+    torch.testing.assert_close(torch.stack(losses), torch.stack([reference(batch).detach() for batch in batches]))
+
+
+def test_pull_of_a_collection_belongs_to_its_thread(client, name, device):
+    model, reference = make_models(client, name, device)
+    batches, losses = [make_batch(device), make_batch(device)], []
+    pull_count = pull_counts[f"{name}.user"]
+
+    def call_from_another_thread(*_):
+        handle.remove()
+        with ThreadPoolExecutor(1) as executor:
+            losses.append(executor.submit(model, batches[1]).result())
+
+    handle = model.features["user"].register_forward_pre_hook(call_from_another_thread)
+    losses.insert(0, model(batches[0]))
+    torch.testing.assert_close(losses, [reference(batch) for batch in batches])
+    assert pull_counts[f"{name}.user"] == pull_count + 2
+
+
+def test_backward_pass_frees_the_indices_unless_it_retains_the_graph(client, name, device):
+    outputs = list(make_models(client, name, device)[0].features(make_batch(device)).values())
+    loss = torch.cat(outputs, 1).sum()
+    nodes, lookups = [loss.grad_fn], []
+    while nodes:
+        node = nodes.pop()
+        lookups += [node] if hasattr(node, "lookup") else []
+        nodes += [child for child, _ in node.next_functions if child is not None]
+    loss.backward(retain_graph=True)
+    loss.backward()
+    assert lookups
+    assert all(node.lookup is None for node in lookups)
+    with pytest.raises(RuntimeError, match="second time"):
+        loss.backward()
+
+
+def test_dense_pulls_inside_one_autocast_block(cluster, client, name, device):
+    layer = nn.Linear(1, 1, bias=False)
+    nn.init.zeros_(layer.weight)
+    model = server.Dense(layer, client=client, name=name, optimizer=chainps.SGD(1)).to(device)
+    with cluster.connect() as trainer, torch.no_grad(), torch.autocast(device, torch.bfloat16):
+        for push_count in range(3):
+            assert model(torch.ones(1, 1, device=device)).item() == push_count
+            trainer.get_table(f"{name}.weight").push(None, [[-1]])
+            trainer.flush()
+
+
+@requires_gpu
+def test_dense_refuses_a_graphed_module(client, name):
+    layer = torch.cuda.make_graphed_callables(nn.Linear(4, 4).cuda(), (torch.ones(2, 4, device="cuda"),))
+    with pytest.raises(chainps.UnsupportedOperationError, match="make_graphed_callables"):
+        server.Dense(layer, client=client, name=name)

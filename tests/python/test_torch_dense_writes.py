@@ -13,11 +13,12 @@ from torch import nn
 from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
 from torch.multiprocessing.reductions import StorageWeakRef
 
-pytest.importorskip("torch", minversion="2.3")
+pytest.importorskip("torch", minversion="2.6")
 
 import chainps
 from chainps.torch import Dense, Embedding, Optimizer, overwrite_server_rows
 
+requires_recent_torch = pytest.mark.skipif(torch.__version__ < "2.7", reason="its vmap and Dynamo raise")
 pytestmark = pytest.mark.usefixtures("configure_torch")
 
 
@@ -100,6 +101,7 @@ def test_copy_of_a_parameter_made_from_data_is_a_parameter(client, name):
         assert (type(duplicate), duplicate.requires_grad, duplicate.item()) == (nn.Parameter, True, 1)
 
 
+@requires_recent_torch
 def test_data_can_be_indexed_under_vmap(client, name):
     weight = build_trained_model(client, name).module.weight
     assert torch.vmap(lambda index: weight.data[index])(torch.tensor([0, 0])).tolist() == [1, 1]
@@ -193,6 +195,7 @@ def test_flush_applies_its_timeout_to_a_deferred_write():
             signal_servers(signal.SIGCONT)
 
 
+@requires_recent_torch
 def test_forward_pass_that_reads_data_compiles_to_one_graph(client, name):
     model = build_trained_model(client, name)
     model.module.edit = lambda weight: weight.data.sum()
@@ -201,6 +204,7 @@ def test_forward_pass_that_reads_data_compiles_to_one_graph(client, name):
     assert read_stored_weight(model) == 2
 
 
+@requires_recent_torch
 def test_compiled_forward_pass_may_write_to_data_that_the_backward_pass_needs(client, name):
     class DecayingLayer(nn.Linear):
         def forward(self, inputs):

@@ -8,8 +8,8 @@ import sys
 
 import torch
 
-if torch.__version__ < "2.3":
-    raise ImportError(f"chainps.torch requires PyTorch 2.3 or later, got {torch.__version__}")
+if torch.__version__ < "2.6":  # Before it, a saved state could run code despite `weights_only` (CVE-2025-32434).
+    raise ImportError(f"chainps.torch requires PyTorch 2.6 or later, got {torch.__version__}")
 
 from chainps.torch import distributed  # noqa: F401 (it registers hooks)
 from chainps.torch.averaged_dense import AveragedDense

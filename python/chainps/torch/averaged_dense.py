@@ -13,7 +13,8 @@ from typing import Any, NoReturn
 
 import numpy as np
 import torch
-from torch.utils.hooks import unserializable_hook
+from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
+from torch.utils.hooks import RemovableHandle, unserializable_hook
 
 from chainps import _native
 from chainps._arguments import (
@@ -46,6 +47,7 @@ from chainps.torch.parameter import select_server_parameters
 from chainps.torch.ranks import wrappers
 from chainps.torch.server_tables.module_setup import ModuleSetup
 from chainps.torch.server_tables.opening import TableSettings
+from chainps.torch.server_tables.proposals import await_claims
 from chainps.torch.server_tables.reads import get_exact_table
 
 # Starts the name of the table that counts a module's workers. src/safetensors/table_selection.cc omits these.
@@ -53,6 +55,8 @@ _ACTIVITY_PREFIX = "chainps.averaged/"
 _SLOT_ROW_COUNT, _SLOT_DIM = 16, 256
 _EXIT_TIMEOUT_S = 5.0
 _NO_IDS = np.empty(0, np.uint64)  # Select a whole tensor.
+
+_live_modules: "weakref.WeakSet[AveragedDense]" = weakref.WeakSet()
 
 
 class AveragedDense(torch.nn.Module):
@@ -80,6 +84,11 @@ class AveragedDense(torch.nn.Module):
     ) -> None:
         super().__init__()
         self.client = check_type("client", client, Client, "the result of chainps.connect()")
+        if client.ranks_per_session > 1:
+            raise UnsupportedOperationError(
+                f"the AveragedDense {name!r} synchronizes by itself, which the ranks of a shared session cannot; give "
+                "it another client, with ranks_per_session=1"
+            )
         self.module = check_type("module", module, torch.nn.Module, "a torch.nn.Module")
         self.sync_interval = convert_integer("sync_interval", sync_interval, minimum=1)
         self.delta_scale = None if delta_scale is None else convert_float("delta_scale", delta_scale)
@@ -100,9 +109,15 @@ class AveragedDense(torch.nn.Module):
         self._step_count = 0  # Since the last synchronization.
         self._has_backward_pass = False
         self._is_rolled_back = False  # The local values build on training that was undone.
+        self._is_wrapper_called = False  # For the gradients of the next optimizer step.
+        self._is_counted = False  # Whether the other workers know that this one trains.
+        self._hook_handles: list[RemovableHandle] = []
+        self._watch_layers()
+        _live_modules.add(self)
         self._register_load_state_dict_pre_hook(self._check_load)  # type: ignore[no-untyped-call]
         self.register_load_state_dict_post_hook(_finish_load)  # type: ignore[no-untyped-call]
         client._sync_handlers.append(self._follow_sync)
+        client._checkpoint_handlers.append(self._follow_sync)
         client._rollback_handlers.append(self._discard_change)
         client._close_handlers.append(self._send_last_change)
         atexit.register(_send_change_at_exit, weakref.ref(self))
@@ -133,10 +148,26 @@ class AveragedDense(torch.nn.Module):
         refuse_tracing(None)
         if torch._C._current_graph_task_id() != -1:
             return  # Activation checkpointing repeats a forward pass, which must have the same values.
+        self._synchronize_if_due()
+        self._is_wrapper_called = torch.is_grad_enabled()
+
+    def _synchronize_if_due(self) -> None:
+        if self._has_backward_pass:
+            self._count_worker()
         self._step_count += self._has_backward_pass
         self._has_backward_pass = False
         if not self._synchronized_values or self._is_rolled_back or self._step_count >= self.sync_interval:
             self.synchronize()
+
+    def _watch_layers(self) -> None:
+        """Lets the next direct call of a layer pull. Permanent hooks would break the graphs of torch.compile."""
+        if not self._hook_handles:
+            self._hook_handles = [layer.register_forward_pre_hook(_prepare_layer) for layer in self.module.modules()]
+
+    def _count_worker(self) -> None:
+        if not self._is_counted and not isinstance(self.client, Snapshot):
+            self._activity.session._native.assign_without_step([self._activity.make_mark()], None)
+            self._is_counted = True
 
     def _list_tensors(self) -> dict[str, torch.Tensor]:
         persistent_keys = self.module.state_dict().keys()
@@ -182,10 +213,12 @@ class AveragedDense(torch.nn.Module):
         setup.prepare_forward_pass()
         if isinstance(self.client, Snapshot):
             return
-        self._activity.session._native.assign_without_step([self._activity.make_mark()], None)
+        if torch.is_grad_enabled() and self.training:  # An evaluator must not reduce the trainers' changes.
+            self._count_worker()
         for parameter in parameters:
-            if parameter.requires_grad:
-                parameter.register_hook(unserializable_hook(lambda _: self._mark_backward_pass()))
+            requires_grad = parameter.requires_grad  # A frozen one may be unfrozen later.
+            parameter.requires_grad_().register_hook(unserializable_hook(lambda _: self._mark_backward_pass()))
+            parameter.requires_grad_(requires_grad)
 
     @run_eagerly
     def _mark_backward_pass(self) -> None:
@@ -224,27 +257,42 @@ class AveragedDense(torch.nn.Module):
         self._step_count, self._has_backward_pass = 0, False
 
     def _pull_values(self) -> None:
-        tables = {key: get_exact_table(table) for key, table in self._tables.items()}
-        pull_tensors = self.client.pull if isinstance(self.client, Snapshot) else self._activity.pull_with_slots
-        rows = pull_tensors(dict.fromkeys(tables.values()))
+        rows = self._pull_rows()
         try:
-            for key, tensor in self._list_tensors().items():
-                values = rows[tables[key]]
-                if key in self._parameter_keys:
-                    tensor.data.copy_(torch.from_numpy(values).view(tensor.shape))
-                else:
-                    tensor.data.copy_(decode_buffer(values.reshape(encode_buffer(tensor).shape), tensor))
+            self._copy_rows(rows)
         finally:  # Neither rounding to a narrower dtype nor an interrupted copy is a change.
             self._synchronized_values = self._read_values()
         self._is_rolled_back = False
+        while self._hook_handles:
+            self._hook_handles.pop().remove()
+
+    def _pull_rows(self) -> dict[str, Rows]:
+        tables = {key: get_exact_table(table) for key, table in self._tables.items()}
+        pull_tensors = self.client.pull if isinstance(self.client, Snapshot) else self._activity.pull_with_slots
+        rows = pull_tensors(dict.fromkeys(tables.values()))
+        return {key: rows[table] for key, table in tables.items()}
+
+    def _copy_rows(self, rows: Mapping[str, Rows]) -> None:
+        for key, tensor in self._list_tensors().items():
+            if key in self._parameter_keys:
+                tensor.data.copy_(torch.from_numpy(rows[key]).view(tensor.shape))
+            else:
+                tensor.data.copy_(decode_buffer(rows[key].reshape(encode_buffer(tensor).shape), tensor))
+        torch.clear_autocast_cache()
 
     def _discard_change(self) -> None:
         self._is_rolled_back = True
+        self._watch_layers()
 
-    def _pull_trained_values(self) -> None:
-        """In the setup, the module has its own initial values only while the servers have none."""
-        if not self._synchronized_values and next(iter(self._tables.values())).count_rows() > 0:
-            self.synchronize()
+    def _pull_trained_values(self) -> bool:
+        """Returns whether the servers have values. Reading those does not end the setup, whose writes are skipped."""
+        if not self._synchronized_values:
+            if next(iter(self._tables.values())).count_rows() == 0:
+                return False
+            row_counts = {table: -(-math.prod(table.shape or (1,)) // table.dim) for table in self._tables.values()}
+            await_claims(self.client, row_counts, has_claim=False)
+            self._copy_rows(self._pull_rows())
+        return True
 
     def _follow_sync(self) -> None:
         if self._synchronized_values:
@@ -263,8 +311,7 @@ class AveragedDense(torch.nn.Module):
         """A load is no local change, which would be scaled. Without a policy, it may only propose initial values."""
         if is_keeping_rows() or is_overwriting_rows():
             return
-        self._pull_trained_values()
-        for key, tensor in self._list_tensors().items() if self._synchronized_values else ():
+        for key, tensor in self._list_tensors().items() if self._pull_trained_values() else ():
             entry = state_dict.get(f"{prefix}module.{key}", tensor)
             if not torch.is_tensor(entry) or not torch.equal(entry.to(tensor), tensor):
                 raise ConflictError(
@@ -284,6 +331,37 @@ class AveragedDense(torch.nn.Module):
             self._pull_values()
 
 
+@run_eagerly
+def _prepare_layer(layer: torch.nn.Module, _: Any) -> None:
+    """A copy of the layer keeps this hook, and belongs to no module."""
+    for module in list(_live_modules) if torch._C._current_graph_task_id() == -1 else ():
+        if module._hook_handles and any(layer is part for part in module.module.modules()):
+            module._synchronize_if_due()
+
+
+def _list_stepped_modules(optimizer: torch.optim.Optimizer) -> list[AveragedDense]:
+    ids = {id(p) for group in optimizer.param_groups for p in group["params"]} if _live_modules else set()
+    return [module for module in _live_modules if any(id(p) in ids and p.grad is not None for p in module.parameters())]
+
+
+@run_eagerly
+def _prepare_step(optimizer: torch.optim.Optimizer, *_: Any) -> None:
+    """Ends the setup of a module whose parameters the program has used without calling any layer."""
+    for module in _list_stepped_modules(optimizer):
+        if not module._synchronized_values:
+            module.synchronize()
+            module._has_backward_pass = True
+
+
+@run_eagerly
+def _finish_step(optimizer: torch.optim.Optimizer, *_: Any) -> None:
+    """Invariant: a module that is due synchronizes in its next forward pass, or here if the program bypasses that."""
+    for module in _list_stepped_modules(optimizer):
+        if module._has_backward_pass and not module._is_wrapper_called:
+            module._synchronize_if_due()
+        module._is_wrapper_called = False
+
+
 def _send_change_at_exit(get_module: "weakref.ref[AveragedDense]") -> None:
     """For a program that does not close its client."""
     if (module := get_module()) is not None and module._send_last_change in module.client._close_handlers:
@@ -298,6 +376,10 @@ def _send_change_at_exit(get_module: "weakref.ref[AveragedDense]") -> None:
 
 def _finish_load(module: AveragedDense, _incompatible_keys: object) -> None:
     module._apply_load()
+
+
+register_optimizer_step_pre_hook(_prepare_step)
+register_optimizer_step_post_hook(_finish_step)
 
 
 class _ActivityCounter:

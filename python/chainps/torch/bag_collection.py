@@ -84,15 +84,15 @@ class EmbeddingBagCollection(torch.nn.Module):
     @run_eagerly
     def forward(self, features: Any) -> Any:
         outputs, jagged_tensors = self.embedding_bags(self._split_features(features)), features.to_dict()
-        columns: dict[tuple[str, str], torch.Tensor] = {}
+        columns: list[tuple[str, torch.Tensor]] = []  # A table may list a feature twice.
         for config in self._configs:
             bag_counts = [len(jagged_tensors[name].lengths()) for name in config.feature_names]
             parts = outputs[config.name].split(bag_counts) if len(bag_counts) > 1 else [outputs[config.name]]
-            columns |= {(name, config.name): part for name, part in zip(config.feature_names, parts, strict=True)}
+            columns += zip(config.feature_names, parts, strict=True)
         if (inverse_indices := features.inverse_indices_or_none()) is not None:  # Samples share their equal bags.
             indices = dict(zip(inverse_indices[0], inverse_indices[1].to(self.device), strict=True))
-            columns = {key: column.index_select(0, indices[key[0]]) for key, column in columns.items()}
-        values = torch.cat(list(columns.values()), 1).float()
+            columns = [(name, column.index_select(0, indices[name])) for name, column in columns]
+        values = torch.cat([column for _, column in columns], 1).float()
         return _find_output_class(features)(keys=self._keys, length_per_key=self._dims, values=values)
 
     def _split_features(self, features: Any) -> dict[str, Any]:

@@ -8,7 +8,7 @@ import torch
 
 from chainps._arguments import check_type, convert_string
 from chainps.client import Client
-from chainps.errors import InvalidArgumentError
+from chainps.errors import InvalidArgumentError, UnsupportedOperationError
 from chainps.initializers import Zeros
 from chainps.optimizers import Optimizer
 from chainps.table import Table
@@ -46,6 +46,7 @@ class Dense(ServerModule):
                     f"the parameter {key} of {name!r} has no floating-point values; materialize a lazy or meta module "
                     "before passing it to Dense"
                 )
+        _refuse_cuda_graphs(module)
         self.module = module
         settings = TableSettings(client, optimizer, None, Zeros(), create)
         self._store = DenseStore(module, convert_string("name", name), settings)
@@ -55,7 +56,7 @@ class Dense(ServerModule):
         register_load_hooks(module, self._store)
 
     def __deepcopy__(self, memo: dict[int, Any]) -> "LocalDense":
-        self._prefetches.clear()
+        self._discard_prefetches()
         self.pull_parameters()
         local_dense = LocalDense(copy.deepcopy(self.module, memo))
         local_dense.training = self.training
@@ -92,14 +93,18 @@ class Dense(ServerModule):
 
     @run_eagerly
     def _prepare_forward(self) -> None:
-        self._store.storage_pool.add_reading_thread()
         refuse_tracing(None)
+        with torch._C.DisableTorchFunctionSubclass():
+            device = next(iter(self._store.parameters.values())).device
+        self._store.storage_pool.add_reader(device)
+        if device.type == "cuda":
+            _refuse_cuda_graphs(self.module)
         self._store.check_parameters()
         self._store.setup.admit_read()
         self._store.check_buffers()
-        self._is_comparison_due |= bool(self._prefetches)
+        self._is_comparison_due |= self._has_prefetches()
         if self._has_forward_writes:  # A write must not start from prefetched or rounded values.
-            self._prefetches.clear()
+            self._discard_prefetches()
             self._store.pull_parameters()
         else:
             self._fetch_parameters()
@@ -107,6 +112,7 @@ class Dense(ServerModule):
             parameter.is_read = True
         if not self.module.training:
             self._store.pull_buffers()
+        self._store.pull_undone_buffers()
         self._store.watch_parameters(is_in_forward_pass=True)
         self._write_count_before_forward = self._store.write_count
 
@@ -125,7 +131,7 @@ class Dense(ServerModule):
             self._store.invalidate_parameters(self._store.parameters.values())
 
     def _fetch_parameters(self) -> None:
-        if self._prefetches:
+        if self._has_prefetches():
             self._store.publish_writes()  # A write invalidates them.
         self._store.set_parameters(self._fetch_rows(None)[1])
 
@@ -143,8 +149,16 @@ class Dense(ServerModule):
         if not is_keeping_rows():
             self._store.setup.copies.prepare_save()
         if not is_omitting_values():
-            self._prefetches.clear()
+            self._discard_prefetches()
             self.pull_parameters()
+
+
+def _refuse_cuda_graphs(module: torch.nn.Module) -> None:
+    if any(getattr(vars(layer).get("forward"), "__module__", "") == "torch.cuda.graphs" for layer in module.modules()):
+        raise UnsupportedOperationError(
+            "make_graphed_callables() has captured the addresses of parameters that a Dense replaces in each step; "
+            "keep those layers local, or use AveragedDense"
+        )
 
 
 class LocalDense(torch.nn.Module):

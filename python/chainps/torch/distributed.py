@@ -317,6 +317,7 @@ def _disable_reducer(wrapper: Any, parameters: list[ServerParameter]) -> None:
     """A reducer needs a local parameter. The wrapper builds none if the reduction of every parameter is delayed."""
     attributes = vars(wrapper)
     wrapper._lazy_init_ran = True
+    attributes |= {"_use_python_reducer": False, "_accum_grad_hooks": []} | attributes  # For PyTorch before 2.8.
     wrapper._delay_all_reduce_params = parameters
     wrapper._register_delay_all_reduce_hook = lambda **_: attributes.update(_delay_all_reduce_all_params=True)
 

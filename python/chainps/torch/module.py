@@ -1,6 +1,9 @@
 """Pulling and prefetching, for all kinds of modules."""
 
 import collections
+import contextlib
+import dataclasses
+import threading
 from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any, NamedTuple, NoReturn, TypeAlias, TypeVar, cast
 
@@ -37,12 +40,22 @@ class Selection(NamedTuple):
     row_indices: NDArray[np.intp] | torch.Tensor | None = None  # For each input id, the index of its row in the pull.
 
 
-class _Prefetch(NamedTuple):
+@dataclasses.dataclass(eq=False)
+class _Prefetch:
     key: PrefetchKey
     selection: Selection
     future: Future[PulledRows] | DevicePull
     forward_count: int  # The module's, when the pull started.
-    is_for_current_pass: bool
+
+
+class _CurrentPulls(threading.local):
+    """Those that a collection has started for its forward pass in this thread, by the id() of their module."""
+
+    def __init__(self) -> None:
+        self.entries: dict[int, _Prefetch] = {}
+
+
+_current_pulls = _CurrentPulls()
 
 
 class ServerModule(torch.nn.Module):
@@ -83,29 +96,38 @@ class ServerModule(torch.nn.Module):
         return write_counts, ids.tobytes() if isinstance(ids, np.ndarray) else ids
 
     def _is_prefetched(self, ids: InputIds) -> bool:
-        return bool(self._prefetches) and self._make_key(ids) in (entry.key for entry in self._prefetches)
+        return bool(self._prefetches) and self._make_key(ids) in (entry.key for entry in list(self._prefetches))
+
+    def _has_prefetches(self) -> bool:
+        return bool(self._prefetches) or id(self) in _current_pulls.entries
+
+    def _discard_prefetches(self) -> None:
+        self._prefetches.clear()
+        self._end_current_pass()
 
     def _fetch_rows(self, ids: InputIds) -> tuple[Selection, PulledRows]:
-        if self._prefetches and (entry := self._take_prefetch(self._make_key(ids))):
+        if self._has_prefetches() and (entry := self._take_prefetch(self._make_key(ids))):
             return entry.selection, entry.future.result()
         selection = self._select_rows(ids)
         return selection, pull_selections([selection])
 
     def _end_current_pass(self) -> None:
         """Discards the rows that the pass has not used, as after an error. They would lack a later pass's pushes."""
-        while self._prefetches and self._prefetches[0].is_for_current_pass:
-            self._prefetches.popleft()
+        _current_pulls.entries.pop(id(self), None)
 
     def _take_prefetch(self, key: PrefetchKey) -> _Prefetch | None:
         """Returns the oldest match. Discards skipped and expired entries, so that a much later batch cannot match."""
         self._forward_count += 1
-        match = next((entry for entry in self._prefetches if entry.key == key), None)
-        while match and self._prefetches.popleft() is not match:
-            pass
+        if (match := _current_pulls.entries.pop(id(self), None)) is not None and match.key != key:
+            _current_pulls.entries[id(self)], match = match, None
+        entries = list(self._prefetches)  # Other threads may change the deque while the ids are compared.
+        match_index = -1 if match else next((index for index, entry in enumerate(entries) if entry.key == key), -1)
         expired_count = self._forward_count - _MAX_PREFETCH_DEPTH - self.client.max_pending_steps
-        while self._prefetches and self._prefetches[0].forward_count <= expired_count:
-            self._prefetches.popleft()
-        return match
+        for index, entry in enumerate(entries):
+            if index <= match_index or entry.forward_count <= expired_count:
+                with contextlib.suppress(ValueError):
+                    self._prefetches.remove(entry)
+        return match or (entries[match_index] if match_index >= 0 else None)
 
 
 @run_eagerly
@@ -123,24 +145,23 @@ def match_next_prefetches(inputs: Mapping[ServerModule, InputIds]) -> dict[Serve
         module: (ids, prefetched_ids)
         for module, ids in inputs.items()
         if isinstance(ids, DeviceIds)
-        and module._prefetches
-        and isinstance(prefetched_ids := module._prefetches[0].key[1], DeviceIds)
+        and (entries := list(module._prefetches))
+        and isinstance(prefetched_ids := entries[0].key[1], DeviceIds)
     }
     return {module: pair[1] for module, pair in pairs.items()} if are_all_equal(list(pairs.values())) else {}
 
 
 def start_pull(inputs: Mapping[ServerModule, InputIds], *, is_for_current_pass: bool = False) -> None:
-    """A pull for the current pass is queued first, or using it would discard the prefetches for later passes."""
+    """A pull for the current pass is not queued, or using it would discard the prefetches for later passes."""
     while inputs:
         selections = merge_selections(inputs)
         future = _start_merged_pull(selections.values(), is_prefetch=not is_for_current_pass)
         for module, selection in selections.items():
-            enqueue = module._prefetches.appendleft if is_for_current_pass else module._prefetches.append
-            enqueue(
-                _Prefetch(
-                    module._make_key(inputs[module]), selection, future, module._forward_count, is_for_current_pass
-                )
-            )
+            entry = _Prefetch(module._make_key(inputs[module]), selection, future, module._forward_count)
+            if is_for_current_pass:
+                _current_pulls.entries[id(module)] = entry
+            else:
+                module._prefetches.append(entry)
         inputs = {module: inputs[module] for module in inputs if module not in selections}
 
 

@@ -4,6 +4,8 @@ import threading
 
 import torch
 
+from chainps.torch.tensors.storage import count_storage_users
+
 
 class StoragePool:
     """Invariant: once a module is shared among threads, a replaced storage only ever holds values of its tensor.
@@ -14,21 +16,33 @@ class StoragePool:
 
     def __init__(self) -> None:
         self._reader_ids: set[int] = set()
+        self._streams: set[torch.cuda.Stream] = set()  # Their queued kernels may read a storage that is replaced.
         self._storages: dict[str, list[torch.UntypedStorage]] = {}
 
-    def add_reading_thread(self) -> None:
+    def add_reader(self, device: torch.device) -> None:
+        """Call it before each forward pass."""
         self._reader_ids.add(threading.get_ident())
+        if len(self._reader_ids) > 1:
+            torch.clear_autocast_cache()  # Another thread may have replaced the data, but each has its own cache.
+        if device.type == "cuda":
+            self._streams.add(torch.cuda.current_stream(device))
 
     def replace_data(self, key: str, tensor: torch.Tensor, data: torch.Tensor) -> None:
         """The caller holds a lock. Views of `tensor` keep their values."""
         if self._reader_ids - {threading.get_ident()}:
             storages = self._storages[key] = [entry for entry in self._storages.get(key, ()) if _can_hold(entry, data)]
             for index, storage in enumerate(storages):
-                if torch._C._storage_Use_Count(storage._cdata) == 1:
+                if count_storage_users(storage) == 1:
                     data = data.new_empty(0).set_(storages.pop(index), 0, data.shape, data.stride()).copy_(data)
+                    if data.is_cuda:  # Another stream would read the old values, and take them for a write.
+                        torch.cuda.current_stream(data.device).synchronize()
                     break
             storages.append(tensor.untyped_storage())
+        for stream in list(self._streams):
+            if stream.device == tensor.device:
+                tensor.record_stream(stream)
         tensor.data = data
+        torch.clear_autocast_cache()  # It knows a cast by the tensor's identity.
 
 
 def _can_hold(storage: torch.UntypedStorage, data: torch.Tensor) -> bool:

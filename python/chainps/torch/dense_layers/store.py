@@ -16,6 +16,7 @@ from chainps._arguments import convert_timeout
 from chainps._push_window import PushWindow
 from chainps.client import _make_pushes
 from chainps.errors import Error, InvalidArgumentError, NotFoundError, UnsupportedOperationError
+from chainps.snapshot import Snapshot
 from chainps.table import Rows, Table
 from chainps.torch.dense_layers.buffers import INTEGER_INITIALIZER, decode_buffer, encode_buffer
 from chainps.torch.dense_layers.parameter import DenseParameter, ForwardParameter, StaleParameter, WatchedParameter
@@ -38,6 +39,7 @@ from chainps.torch.server_tables.writes import (
     send_transform,
 )
 from chainps.torch.state_dicts.loads import Load, apply_loads
+from chainps.torch.tensors.storage import count_storage_users
 
 # The store that has taken the last step, by the id() of its client and its name.
 _stepping_stores: "weakref.WeakValueDictionary[tuple[int, str], DenseStore]" = weakref.WeakValueDictionary()
@@ -57,6 +59,8 @@ class DenseStore:
         self._abandoned_windows: dict[str, PushWindow] = {}  # For each parameter, the last whose writes are published.
         self._shared_write_keys: set[str] = set()  # Of those that this rank has written, and the first rank sends.
         self._step_sync_count: int | None = None  # The client's, at the last step.
+        self._has_undone_buffers = False
+        self._void_window: PushWindow | None = None  # Of the batch in which the last rollback was accepted.
         self._module = module
         self._name = name
         self._client = settings.client
@@ -92,6 +96,8 @@ class DenseStore:
         write_detectors.append(weakref.WeakMethod(self.publish_writes, write_detectors.remove))
         if self._buffer_keys:
             self._client._sync_handlers.append(self._synchronize_buffers)
+        if not isinstance(self._client, Snapshot):
+            self._client._rollback_handlers.append(self._discard_undone_values)
         self._hook_handles = [layer.register_forward_pre_hook(_begin_reading) for layer in module.modules()]
 
     def adopt_parameter(self, key: str, parameter: torch.nn.Parameter) -> None:
@@ -209,6 +215,24 @@ class DenseStore:
             self.publish_writes()
         self.invalidate_parameters(self.parameters.values())
 
+    def _discard_undone_values(self) -> None:
+        """Invariant: after a rollback, no local value is published or computed with until it has been pulled again."""
+        if self.setup.is_proposing:
+            return
+        self._known_values |= {key: self._read_local(key) for key in self.tables}
+        self._stepped_keys.update(self.parameters)
+        self._shared_write_keys.clear()
+        self._step_sync_count, self._has_undone_buffers, self._void_window = None, True, self._client._push_window
+        self.invalidate_parameters(self.parameters.values())
+        with contextlib.suppress(Error):  # The checkpoint may lack the tables, which the next use reports.
+            self.pull_buffers()
+
+    def pull_undone_buffers(self) -> None:
+        """Call it before a forward pass. Those of a void batch change the buffers, but not the servers'."""
+        if self._has_undone_buffers:
+            self.pull_buffers()
+            self._has_undone_buffers = self._void_window is not None and self._void_window is self._client._push_window
+
     def _synchronize_buffers(self) -> None:
         """Runs after each sync of the client, because the use of a buffer cannot trigger a pull."""
         with contextlib.suppress(NotFoundError):
@@ -242,6 +266,7 @@ class DenseStore:
         with torch._C.DisableTorchFunctionSubclass():
             if self._has_stale_alias(key):
                 parameter.detach().copy_(torch.from_numpy(values))  # Advances the version, as a local step does.
+                torch.clear_autocast_cache()
             elif key in self._stepped_keys or not self._has_known_values(key):
                 # Copying in place would change the graph of an earlier forward pass.
                 self.storage_pool.replace_data(key, parameter, torch.from_numpy(values).to(parameter, copy=True))
@@ -302,7 +327,7 @@ class DenseStore:
             return False
         with torch._C.DisableTorchFunctionSubclass():
             storage = self.parameters[key].untyped_storage()
-        return torch._C._storage_Use_Count(storage._cdata) > 2  # The parameter and `storage` are two users.
+        return count_storage_users(storage) > 2  # The parameter and `storage` are two users.
 
     def pull_buffers(self) -> None:
         with self._lock:

@@ -74,7 +74,11 @@ class _ColumnPredictor(threading.local):
 
     def fetch_rows(self, module: ServerModule, input: object, ids: InputIds) -> tuple[Selection, PulledRows]:
         """Returns the rows of `ids`, which are the converted `input`. Evaluation reads them at the time of its call."""
-        if module._prefetches or type(input) is not torch.Tensor or not (module.training and torch.is_grad_enabled()):
+        if (
+            module._has_prefetches()
+            or type(input) is not torch.Tensor
+            or not (module.training and torch.is_grad_enabled())
+        ):
             return module._fetch_rows(ids)
         layout = _get_layout(input)
         # A push, its acknowledgement or a sync ends the group, because the lookups after it must reflect it.

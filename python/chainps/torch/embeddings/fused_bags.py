@@ -16,7 +16,7 @@ from chainps.torch.embedding import EmbeddingBag
 from chainps.torch.embeddings.weight import TableWeight
 from chainps.torch.gradients.gradient import GradientRows, ServerGradient
 from chainps.torch.module import InputIds, ServerModule
-from chainps.torch.tensors.device import DeviceIds, concatenate_on_current_stream
+from chainps.torch.tensors.device import DeviceIds, concatenate_on_current_stream, read_lookup
 
 aten = torch.ops.aten
 
@@ -142,12 +142,15 @@ class _PoolBags(torch.autograd.Function):
         )
         context.set_materialize_grads(False)
         context.lookup = (bags, bag_layout, [weight.matrix for weight in weights])
+        context.pending_outputs = set(range(len(weights)))
         return tuple(aten.split_with_sizes_copy(output, bags.bag_counts))
 
     @staticmethod
     @torch.autograd.function.once_differentiable
     def backward(context: Any, *gradients: torch.Tensor | None) -> tuple[ServerGradient | None, ...]:
-        bags, bag_layout, matrices = context.lookup
+        if not torch._C._autograd._get_current_graph_task_keep_graph():
+            context.pending_outputs -= {index for index, gradient in enumerate(gradients) if gradient is not None}
+        bags, bag_layout, matrices = read_lookup(context, is_last_use=not context.pending_outputs)
         row_counts = list(map(len, bags.distinct_ids))
         if (template := next((gradient for gradient in gradients if gradient is not None), None)) is None:
             return (None,) * (2 + len(gradients))

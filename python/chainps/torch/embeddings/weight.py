@@ -21,7 +21,7 @@ from chainps.torch.module import refuse_tracing, run_eagerly
 from chainps.torch.parameter import ServerParameter
 from chainps.torch.ranks import await_rank_pushes, forget_rank_pushes
 from chainps.torch.server_tables.writes import EditKind, follow_edit, get_edit_kind, load_once
-from chainps.torch.tensors.device import use_on_current_stream
+from chainps.torch.tensors.device import read_lookup, use_on_current_stream
 from chainps.torch.tensors.virtual_tensor import Operator, VirtualTensor, iterate_written_tensors, refuse_layout_change
 
 aten = torch.ops.aten
@@ -242,7 +242,7 @@ class _AttachRows(torch.autograd.Function):
     @staticmethod
     @torch.autograd.function.once_differentiable
     def backward(context: Any, values: torch.Tensor) -> tuple[ServerGradient, None, None, None, None]:
-        matrix, ids, padding_index, indices = context.lookup
+        matrix, ids, padding_index, indices = read_lookup(context)
         if indices is not None:
             values = sum_by_index(values, indices, len(ids))
         if padding_index is not None:

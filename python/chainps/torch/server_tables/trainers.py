@@ -28,7 +28,10 @@ _starts: weakref.WeakKeyDictionary[Client, dict[int, _Start]] = weakref.WeakKeyD
 
 def record_training(table: Table, row_count: int) -> None:
     """Call it when a backward pass reaches `table`. The training begins with the next optimizer step."""
-    client, starts = table.client, _starts.setdefault(table.client, {})
+    if (client := table.client) not in _starts:
+        _starts[client] = {}
+        client._rollback_handlers.append(_starts[client].clear)  # A rollback lowers the other workers' steps.
+    starts = _starts[client]
     if table._native.get_id() not in starts:
         fields = encode_trainer(client._native.get_worker_hash()) | encode_integer(ORIGIN_ROW, row_count)
         with contextlib.suppress(ResourceExhaustedError):  # A full cluster still trains its existing rows.

@@ -128,6 +128,18 @@ def concatenate_on_current_stream(parts: Sequence[torch.Tensor], device: torch.d
     return torch.cat(parts)
 
 
+def read_lookup(context: Any, *, is_last_use: bool = True) -> Any:
+    """Returns `context.lookup` in a backward pass, and frees it like a saved tensor, because a loss may be kept.
+
+    `save_for_backward` would make activation checkpointing pull the rows again only to recompute their indices.
+    """
+    if (lookup := context.lookup) is None:
+        raise RuntimeError("Trying to backward through the graph of a lookup a second time; pass retain_graph=True")
+    if is_last_use and not torch._C._autograd._get_current_graph_task_keep_graph():
+        context.lookup = None
+    return lookup
+
+
 def _allocate_buffer(element_count: int, device: torch.device, dtype: torch.dtype) -> torch.Tensor:
     """PyTorch caches pinned memory, so only the first steps allocate any."""
     return torch.empty(element_count, dtype=dtype, device="cpu", pin_memory=device.type == "cuda")
