@@ -10,3 +10,4 @@
 - **Failed attempt.** A copy back into a gradient was refused if the group's sequence number showed a collective since the copy out of it. That test passed, but ranks that edit their own gradients
   in a buffer and reduce only the loss were refused too (`test_ranks_may_edit_their_own_gradients_in_a_buffer`). Telling them apart needs a wrapper around every collective of every program, which was not tried.
 - **Tests.** `test_manual_average_of_concatenated_gradients_is_applied_once_or_refused`, `test_flat_gradients_of_independent_ranks_refuse_only_all_reduce`.
+- **Later.** That copy is now refused after all; see ../undetected-mistakes.md. The second test became `test_ranks_edit_their_own_gradients_in_place`.

@@ -33,3 +33,5 @@ alternative, so the old bug was judged the lesser one.
 For the write after an epoch, which only the first fix covered, see write-after-epoch-repeated.md.
 
 **Tests.** `tests/python/test_job_swaps.py` has the expected failure, and the programs that the two fixes broke.
+
+**Later.** A job now raises at the restart; see ../undetected-mistakes.md. The expected failure is `test_crash_during_a_swap_keeps_the_trained_values`.

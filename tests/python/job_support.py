@@ -5,7 +5,7 @@ import contextlib
 import pytest
 import torch
 
-pytest.importorskip("torch", minversion="2.3")
+pytest.importorskip("torch", minversion="2.6")
 
 import chainps
 from chainps.torch import Dense, Embedding, Optimizer, overwrite_server_rows
@@ -34,6 +34,11 @@ class Holder:
 def open_attempt(cluster, worker_id):
     with contextlib.suppress(SimulatedCrashError), cluster.connect(worker_id) as client:
         yield client
+
+
+def list_optimizer_objects(optimizer):
+    """A job refuses an optimizer without its parameters."""
+    return {"optimizer": optimizer, "layers": torch.nn.ParameterList(optimizer.param_groups[0]["params"])}
 
 
 def crash_if(condition):

@@ -25,7 +25,7 @@ def run_command(*arguments, expected_exit_code=0, **options):
 
 
 def run_training(options, python=sys.executable, **command_options):
-    pytest.importorskip("torch", minversion="2.3")
+    pytest.importorskip("torch", minversion="2.6")
     return run_command(python, TRAIN_SCRIPT, *options.split(), **command_options)
 
 
@@ -46,14 +46,14 @@ def test_eight_workers_with_crashes_match_plain_pytorch():
 
 
 def test_dlrm_learns_with_pending_steps():
-    pytest.importorskip("torch", minversion="2.3")
+    pytest.importorskip("torch", minversion="2.6")
     options = "--steps 60 --batch-size 512 --dim 4 --width 32 --id-count 1000 --max-pending-steps 2"
     output = run_command(sys.executable, ROOT / "examples/dlrm/train_dlrm.py", *options.split())
     assert float(re.search(r"30720 samples .* AUC ([\d.]+)", output)[1]) > 0.6
 
 
 def test_deepfm_learns_from_parquet_files():
-    pytest.importorskip("torch", minversion="2.3")
+    pytest.importorskip("torch", minversion="2.6")
     pytest.importorskip("pyarrow")
     options = "--files 5 --workers 2 --plot loss.png"
     output = run_command(sys.executable, ROOT / "examples/deepfm_stream/train_deepfm.py", *options.split())
@@ -82,7 +82,7 @@ def test_code_samples_run(page):
     source = "".join(re.findall(r"```python\n(.*?)```", (ROOT / page).read_text(), re.DOTALL))
     assert "import chainps" in source
     if "torch" in source:
-        pytest.importorskip("torch", minversion="2.3")
+        pytest.importorskip("torch", minversion="2.6")
     run_command(sys.executable, "-c", source)
 
 

@@ -11,7 +11,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 
-pytest.importorskip("torch", minversion="2.3")
+pytest.importorskip("torch", minversion="2.6")
 
 from generated_program import generate_program
 from program_runner import Attempt, check_attempts, plan_sequences, prepare_process

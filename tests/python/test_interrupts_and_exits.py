@@ -89,7 +89,7 @@ if __name__ == "__main__":
 
 @pytest.mark.parametrize("connect_time", ["import", "call"])
 def test_spawned_child_that_fails_sends_no_initialization(cluster, client, name, tmp_path, connect_time):
-    pytest.importorskip("torch", minversion="2.3")
+    pytest.importorskip("torch", minversion="2.6")
     script = tmp_path / "worker.py"
     script.write_text(FAILING_INITIALIZATION_SCRIPT)
     command = [sys.executable, script, cluster.cluster_file, name, connect_time]
@@ -116,7 +116,7 @@ if __name__ == "__main__":
 def test_exit_code_determines_whether_a_child_sends_its_initialization(
     client, name, tmp_path, exit_code, expected_row_count
 ):
-    pytest.importorskip("torch", minversion="2.3")
+    pytest.importorskip("torch", minversion="2.6")
     script = tmp_path / "worker.py"
     script.write_text(LATE_FINALIZER_SCRIPT)
     subprocess.run([sys.executable, script, client.cluster_file, name, exit_code], check=True, timeout=120)
@@ -220,7 +220,7 @@ def test_error_after_an_interrupt_names_a_way_to_continue_without_that_push(clie
 
 @pytest.mark.parametrize("continuation", ["forget", "retry"])
 def test_skipped_gradient_of_an_interrupted_step_is_applied_once(client, table, monkeypatch, continuation):
-    torch = pytest.importorskip("torch", minversion="2.3")
+    torch = pytest.importorskip("torch", minversion="2.6")
     chainps_torch = importlib.import_module("chainps.torch")
     model = chainps_torch.Embedding.from_table(table)
     local_optimizer, optimizer = torch.optim.SGD(model.parameters(), lr=1), chainps_torch.Optimizer(model)
@@ -241,7 +241,7 @@ def test_skipped_gradient_of_an_interrupted_step_is_applied_once(client, table, 
 
 @pytest.mark.parametrize("continuation", ["forget", "retry"])
 def test_step_that_is_interrupted_in_the_pull_of_a_dense_is_applied_once(client, name, monkeypatch, continuation):
-    torch = pytest.importorskip("torch", minversion="2.3")
+    torch = pytest.importorskip("torch", minversion="2.6")
     chainps_torch = importlib.import_module("chainps.torch")
     layer = torch.nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False)
     model = chainps_torch.Dense(layer, client=client, name=name, optimizer=chainps.SGD(1))

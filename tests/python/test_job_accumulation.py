@@ -2,7 +2,15 @@
 
 import pytest
 import torch
-from job_support import BATCH_COUNT, BATCHES, COUNTER_OPTIONS, crash_if, open_attempt, read_counts
+from job_support import (
+    BATCH_COUNT,
+    BATCHES,
+    COUNTER_OPTIONS,
+    crash_if,
+    list_optimizer_objects,
+    open_attempt,
+    read_counts,
+)
 
 import chainps
 from chainps.torch import Embedding, Optimizer, resume
@@ -64,7 +72,9 @@ def test_step_with_the_gradient_of_an_earlier_batch_is_refused(cluster, name, op
 def test_batch_may_discard_its_gradient(cluster, name, set_to_none):
     with cluster.connect(name) as client:
         model, optimizers = build_model(client, name)
-        for batch in resume(client, {"rows": optimizers[0], "tower": optimizers[1]}).iterate_batches(BATCHES):
+        for batch in resume(client, {"model": model, "rows": optimizers[0], "tower": optimizers[1]}).iterate_batches(
+            BATCHES
+        ):
             model.zero_grad(set_to_none)
             add_gradients(model, batch)
             for optimizer in optimizers if batch % 3 == 0 else ():
@@ -77,7 +87,7 @@ def test_local_gradient_that_follows_or_outlives_its_step_is_refused(cluster, na
     with cluster.connect(name) as client:
         optimizer = torch.optim.SGD((layer := torch.nn.Linear(1, 1)).parameters(), 1)
         with pytest.raises(chainps.UnsupportedOperationError, match="a local parameter includes batch 0"):
-            for _ in resume(client, {"optimizer": optimizer}).iterate_batches(BATCHES):
+            for _ in resume(client, list_optimizer_objects(optimizer)).iterate_batches(BATCHES):
                 client.push({})
                 if is_step_first:
                     optimizer.step()
@@ -91,7 +101,7 @@ def test_batch_may_copy_new_values_into_a_local_gradient(cluster, name):
     with cluster.connect(name) as client:
         optimizer = torch.optim.SGD([weight := torch.nn.Parameter(torch.zeros(1))], 1)
         weight.grad = torch.zeros(1)
-        for _ in resume(client, {"optimizer": optimizer}).iterate_batches(BATCHES):
+        for _ in resume(client, list_optimizer_objects(optimizer)).iterate_batches(BATCHES):
             client.push({})
             weight.grad.copy_(-torch.ones(1))
             optimizer.step()

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import torch
 
-pytest.importorskip("torch", minversion="2.3")
+pytest.importorskip("torch", minversion="2.6")
 
 import chainps
 from chainps.torch import Dense, Embedding, Optimizer, resume
@@ -131,6 +131,8 @@ def test_restart_may_discard_an_applied_gradient_with_fill(cluster, name, is_cle
                     model.weight.grad.fill_(0)
                 if index == 1 and not is_restart:
                     break
+            weights = model.weight.flatten().tolist()
+    assert weights == [-1] * 4
 
 
 def train_dense(cluster, name, initialize):

@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 import torch
-from job_support import Holder, SimulatedCrashError, crash_if, open_attempt
+from job_support import Holder, SimulatedCrashError, crash_if, list_optimizer_objects, open_attempt
 from torch.optim import lr_scheduler
 
 import chainps
@@ -155,7 +155,7 @@ def test_new_rate_that_only_a_scheduler_has_at_the_start_is_refused(cluster, nam
         with cluster.connect(name) as client:
             optimizer = torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), lr)
             scheduler = SCHEDULERS[scheduler_name](optimizer, lr)
-            job = resume(client, {"optimizer": optimizer, "scheduler": scheduler})
+            job = resume(client, list_optimizer_objects(optimizer) | {"scheduler": scheduler})
             for _ in job.iterate_batches(range(3), epoch=epoch):
                 client.push({})
                 optimizer.step()
@@ -342,7 +342,7 @@ def test_chained_scheduler_steps_once_before_the_saved_epoch(cluster, name, step
             optimizer = torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), 1)
             inner_scheduler = torch.optim.lr_scheduler.StepLR(optimizer, step_size)
             scheduler = torch.optim.lr_scheduler.ChainedScheduler([inner_scheduler])
-            job = resume(client, {"optimizer": optimizer, "scheduler": scheduler})
+            job = resume(client, list_optimizer_objects(optimizer) | {"scheduler": scheduler})
             scheduler.step()
             next(job.iterate_batches(range(2)))
     assert inner_scheduler.last_epoch == 1
@@ -375,7 +375,7 @@ def test_rate_that_is_scaled_before_one_epoch_and_after_each_is_scaled_once(clus
         with cluster.connect(name) as client:
             optimizer = torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), 1)
             schedulers = {"scheduler": torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)} if has_scheduler else {}
-            job = resume(client, {"optimizer": optimizer} | schedulers, restore_hyperparameters=True)
+            job = resume(client, list_optimizer_objects(optimizer) | schedulers, restore_hyperparameters=True)
             for epoch in range(job.epoch, 2):
                 optimizer.param_groups[0]["lr"] *= 3 if epoch == 1 else 1
                 for _ in job.iterate_batches(range(1), epoch=epoch):
@@ -387,7 +387,6 @@ def test_rate_that_is_scaled_before_one_epoch_and_after_each_is_scaled_once(clus
             assert optimizer.param_groups[0]["lr"] == 0.75
 
 
-@pytest.mark.skipif(torch.__version__ < "2.5", reason="torch.load refuses uninitialized tensors")
 @pytest.mark.parametrize("has_evaluation", [False, True])
 def test_job_resumes_with_lazy_layers(cluster, name, has_evaluation):
     for crash_index in (0, 2, None):

@@ -21,7 +21,7 @@ from job_support import (
 )
 from server_pause import pause_servers
 
-pytest.importorskip("torch", minversion="2.3")
+pytest.importorskip("torch", minversion="2.6")
 
 import chainps
 from chainps.torch import Dense, Embedding, Optimizer, resume
@@ -144,8 +144,8 @@ def test_push_after_break_from_a_repeated_batch_is_sent(cluster, name, wrap, has
                 table.push([job.batch_index], [[-1]])
             if job.batch_index == 1:
                 break
-        table.assign([100], [[9]])
-        assert table.pull([0, 1, 100]).ravel().tolist() == [1, 1, 9]
+        (results := create_counters(client, f"{name} results")).assign([0], [[9]])
+        assert (table.pull([0, 1]).ravel().tolist(), results.pull([0]).item()) == ([1, 1], 9)
 
 
 def test_push_in_an_exception_handler_belongs_to_the_batch(cluster, name):
@@ -290,7 +290,8 @@ def test_job_inside_a_batch_of_another_leaves_that_batch_open(cluster, name):
 def test_push_in_a_handler_around_the_loop_is_sent(cluster, name):
     with cluster.connect(name) as client:
         count_batches(client, name, stop_index=3)
-        table, batches = client.get_table(name), resume(client, {}, name=name).iterate_batches(BATCHES)
+        table = create_counters(client, f"{name} results")
+        batches = resume(client, {}, name=name).iterate_batches(BATCHES)
         try:
             for _ in batches:
                 with torch.no_grad():

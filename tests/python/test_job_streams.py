@@ -25,7 +25,7 @@ def create_queue(client, name):
 
 
 class StatefulLoader:
-    """Like torchdata's StatefulDataLoader, it continues from a loaded state, and begins again after its end."""
+    """Continues from a loaded state or a `break`, and begins again after its end. test_job_loaders.py has others."""
 
     def __init__(self, batches):
         self.batches, self.index = list(batches), 0
@@ -169,3 +169,32 @@ def test_an_uncaught_exception_ends_the_process_normally_while_an_iterator_exist
         train()
     """
     run_script(source, cluster.cluster_file, name, expected_exit_code=1)
+
+
+def train_on_modified_batches(anonymous_client, rank, name):
+    with connect_rank(anonymous_client, rank, name) as client:
+        model = AccumulatingModel(client, name)
+        batches = [{"ids": torch.tensor([index])} for index in [range(3), range(3, BATCH_COUNT)][rank]]
+        for batch in resume(client, {}).iterate_batches(StatefulLoader(batches)):
+            ids = batch.pop("ids")
+            train_batch(model, [Optimizer(model)], ids.item())
+            ids += BATCH_COUNT
+
+
+def test_padding_is_a_copy_of_an_unmodified_batch(run_ranks, cluster, name):
+    run_ranks(train_on_modified_batches, name)
+    assert read_counts(cluster, name, BATCH_COUNT) == [1] * BATCH_COUNT
+
+
+def test_each_prefetched_batch_is_yielded_after_its_lease_has_ended(cluster, name):
+    with cluster.connect(name) as client:
+        model, optimizers, job = start_job(client, name)
+        queue, prefetched_batches, batches = create_queue(client, name), [], []
+        for batch in job.iterate_batches(queue, read_shard, prefetch=prefetched_batches.append):
+            if batch == 1:
+                queue.skip_shards(["a"])
+            train_batch(model, optimizers, batch)
+            batches.append((batch, job.is_padding))
+    assert [batch for batch, _ in batches] == prefetched_batches
+    (void_batch,) = [batch for batch, is_padding in batches if is_padding]
+    assert model.tower.weight[void_batch].item() == read_counts(cluster, name)[void_batch] == 0

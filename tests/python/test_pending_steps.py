@@ -8,7 +8,7 @@ from server_pause import pause_servers
 
 import chainps
 
-pytest.importorskip("torch", minversion="2.3")
+pytest.importorskip("torch", minversion="2.6")
 
 from job_support import (
     COUNTER_OPTIONS,

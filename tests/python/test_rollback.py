@@ -52,7 +52,7 @@ def test_a_client_gets_errors_until_it_accepts_the_rollback(cluster, name, tmp_p
     ("skips_data", "expected_counts"), [(False, [1] * 12), (True, [1] * 4 + [0] * 4 + [1] * 4)], ids=["repeat", "skip"]
 )
 def test_an_iterator_continues_by_itself(cluster, client, name, tmp_path, skips_data, expected_counts):
-    torch = pytest.importorskip("torch", minversion="2.3")
+    torch = pytest.importorskip("torch", minversion="2.6")
     import chainps.torch
 
     rows = chainps.torch.Embedding(
@@ -86,7 +86,7 @@ def test_an_iterator_continues_by_itself(cluster, client, name, tmp_path, skips_
 
 
 def test_modules_use_nothing_from_before_the_rollback(cluster, name, tmp_path):
-    torch = pytest.importorskip("torch", minversion="2.3")
+    torch = pytest.importorskip("torch", minversion="2.6")
     from job_support import build_counter, increment_counter
 
     import chainps.torch

@@ -11,7 +11,7 @@ import torch.distributed.checkpoint as distributed_checkpoint
 from torch import distributed, nn
 from torch.distributed.checkpoint.state_dict import StateDictOptions, get_state_dict, set_state_dict
 
-pytest.importorskip("torch", minversion="2.3")
+pytest.importorskip("torch", minversion="2.6")
 
 import chainps
 from chainps.torch import Dense, Embedding, Optimizer, keep_server_rows, overwrite_server_rows

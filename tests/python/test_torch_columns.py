@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import pytest
 import torch
 
-pytest.importorskip("torch", minversion="2.3")
+pytest.importorskip("torch", minversion="2.6")
 
 from chainps.torch import Embedding, Optimizer, overwrite_server_rows
 

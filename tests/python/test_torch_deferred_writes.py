@@ -7,7 +7,7 @@ import torch
 from server_pause import pause_servers
 from torch import nn
 
-pytest.importorskip("torch", minversion="2.3")
+pytest.importorskip("torch", minversion="2.6")
 
 import chainps
 from chainps._arguments import share_timeout

@@ -18,7 +18,7 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.testing import assert_close
 from torch.utils.checkpoint import checkpoint
 
-pytest.importorskip("torch", minversion="2.3")
+pytest.importorskip("torch", minversion="2.6")
 
 import chainps
 from chainps.torch import Dense, Embedding, Optimizer, overwrite_server_rows, resume
@@ -342,7 +342,7 @@ def test_padding_batch_adds_no_gradient(run_ranks, name, wraps_whole_model):
 
 
 def resume_sharded_layer(anonymous_client, rank, name):
-    tensors = importlib.import_module("torch.distributed.tensor")  # PyTorch 2.3 lacks it.
+    tensors = importlib.import_module("torch.distributed.tensor")
     layer, mesh = nn.Linear(2, 2), init_device_mesh("cpu", (RANK_COUNT,))
     layer.weight = nn.Parameter(tensors.distribute_tensor(layer.weight.detach(), mesh, [tensors.Shard(0)]))
     with (
@@ -1055,7 +1055,6 @@ def average_gradients_in_buffer(client, rank, name):
     return read_rows_of_all_ranks(embedding.table, [0])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the program's buffer is an ordinary tensor")
 def test_manual_average_in_a_buffer_is_applied_once_or_refused(run_ranks, name):
     assert run_ranks(average_gradients_in_buffer, name)[0] in (None, [1])
 
@@ -1202,12 +1201,14 @@ def scale_gradients_in_buffer(client, rank, name):
     (loss := embedding(torch.tensor([0])).neg().sum()).backward()
     buffer = torch.empty(1, 1).copy_(embedding.weight.grad)
     distributed.all_reduce(loss.detach())
-    embedding.weight.grad.copy_(buffer * 2)
+    with pytest.raises(chainps.UnsupportedOperationError, match="edit it in place"):
+        embedding.weight.grad.copy_(buffer * 2)
+    embedding.weight.grad.mul_(2)
     Optimizer(embedding).step()
     return read_rows_of_all_ranks(embedding.table, [0])
 
 
-def test_ranks_may_edit_their_own_gradients_in_a_buffer(run_ranks, name):
+def test_ranks_edit_their_own_gradients_in_place(run_ranks, name):
     assert run_ranks(scale_gradients_in_buffer, name) == [[4]] * RANK_COUNT
 
 

@@ -5,7 +5,7 @@ import contextlib
 import pytest
 import torch
 
-pytest.importorskip("torch", minversion="2.3")
+pytest.importorskip("torch", minversion="2.6")
 
 import chainps
 from chainps.torch import Dense, Embedding, EmbeddingBag, EmbeddingCollection, Optimizer

@@ -14,7 +14,7 @@ from torch.optim import swa_utils
 from torch.testing import assert_close
 from torch.utils.checkpoint import checkpoint
 
-pytest.importorskip("torch", minversion="2.3")
+pytest.importorskip("torch", minversion="2.6")
 
 import chainps
 from chainps.torch import Dense, Embedding, EmbeddingBag, EmbeddingCollection, Optimizer, overwrite_server_rows

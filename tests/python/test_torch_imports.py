@@ -53,7 +53,7 @@ def test_torch_package_has_no_import_cycle():
     ],
 )
 def test_names_in_pickled_models_of_earlier_versions_resolve(module_name, name):
-    pytest.importorskip("torch", minversion="2.3")
+    pytest.importorskip("torch", minversion="2.6")
     assert pickle.loads(f"cchainps.torch.{module_name}\n{name}\n.".encode()).__name__ == name
 
 

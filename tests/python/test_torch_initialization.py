@@ -8,7 +8,7 @@ import torch
 from torch import nn
 from torch.testing import assert_close
 
-pytest.importorskip("torch", minversion="2.3")
+pytest.importorskip("torch", minversion="2.6")
 
 import chainps
 from chainps.torch import Dense, Embedding, EmbeddingBag, Optimizer, overwrite_server_rows
@@ -282,3 +282,5 @@ def test_restart_may_limit_the_initial_norm_of_a_dense(cluster, name):
             layer.weight.data.div_(layer.weight.data.norm().clamp(min=2) / 2)
             model(torch.tensor(0)).neg().sum().backward()
             Optimizer(model).step()
+            weights = layer.weight.tolist()
+    assert weights == [[3, 3]]

@@ -26,6 +26,23 @@ def test_a_module_creates_and_compares_the_policy(client, name):
         Embedding(None, 4, client=client, name=name, row_policy=chainps.RowPolicy())
 
 
+def test_load_reaches_a_row_that_is_removed_before_its_commit(cluster, client, name):
+    policy = chainps.RowPolicy(ttl_s=3600)
+    with cluster.connect(name) as job_client:
+        model = Embedding(3, 1, client=job_client, name=name, row_policy=policy, **COUNTER_OPTIONS)
+        for _ in (job := resume(job_client, {})).iterate_batches(range(1)):
+            increment_rows(model, Optimizer(model), [0, 1])
+
+        def load_rows():
+            model.load_state_dict({"weight": torch.full((3, 1), 7.0)})
+            client.get_table(name).delete_rows([0])  # It stands for an expiry, but would count as a worker's write.
+            job_client._own_workers.add(client._native.get_worker_hash())
+            client.flush()
+
+        job.run_once("load", load_rows)
+    assert read_counts(cluster, name, 3) == [7] * 3
+
+
 def test_padding_stays_zero_after_its_row_has_expired(client, name):
     model = Embedding(10, 4, padding_idx=0, client=client, name=name)
     initial_row = model(torch.tensor([0, 1]))[1]

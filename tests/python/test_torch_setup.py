@@ -13,7 +13,7 @@ from test_torch_distributed import run_ranks as run_ranks
 from torch import distributed, nn
 from torch.nn.parallel import DistributedDataParallel
 
-pytest.importorskip("torch", minversion="2.3")
+pytest.importorskip("torch", minversion="2.6")
 
 import chainps
 from chainps.torch import Dense, Embedding, Optimizer, keep_server_rows, overwrite_server_rows, resume

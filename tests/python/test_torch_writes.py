@@ -16,7 +16,7 @@ from torch.distributed.checkpoint.state_dict import (
     set_state_dict,
 )
 
-pytest.importorskip("torch", minversion="2.3")
+pytest.importorskip("torch", minversion="2.6")
 
 import chainps
 from chainps.torch import Dense, Embedding, Optimizer, keep_server_rows, overwrite_server_rows, resume

@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 from safetensors.numpy import load_file
 
-torch = pytest.importorskip("torch", minversion="2.3")
+torch = pytest.importorskip("torch", minversion="2.6")
 
 import chainps  # noqa: E402
 

@@ -95,7 +95,7 @@ class _EmbeddingBase(ServerModule):
         if is_created:
             write_records(client, {table: encode_integer(ORIGIN_ROW, matrix.setup.row_counts[table])})
         if _weight is not None:
-            matrix.setup.propose_rows(table, _weight.to(torch.float32, copy=True).numpy(force=True))
+            matrix.setup.propose_pretrained_rows(table, _weight.to(torch.float32, copy=True).numpy(force=True))
         elif self.padding_idx is not None:
             matrix.initialize_padding(self.padding_idx)
         template = (torch.empty if _weight is None else _weight.new_empty)(0, device=device, dtype=dtype)
@@ -150,7 +150,7 @@ class _EmbeddingBase(ServerModule):
         """`module.weight = parameter` writes its values to the table, and ties it to the modules that share it."""
         if name == "weight" and "weight" in self._parameters:
             self.weight.transfer_table(param)
-            self._prefetches.clear()
+            self._discard_prefetches()
         super().register_parameter(name, param)
 
     def __delattr__(self, name: str) -> None:

@@ -5,6 +5,7 @@ import dataclasses
 import functools
 import sys
 import threading
+import weakref
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
@@ -22,13 +23,15 @@ from chainps.snapshot import JOB_PREFIX
 from chainps.torch.averaged_dense import AveragedDense
 from chainps.torch.jobs.background_save import BackgroundSaver
 from chainps.torch.jobs.batches import EpochBatches
-from chainps.torch.jobs.gate import Gate, JobStatus, get_gate, is_buffering
+from chainps.torch.jobs.final_state import FinalStateSaver
+from chainps.torch.jobs.gate import Gate, JobStatus, admit_push_outside_batch, get_gate, is_buffering
 from chainps.torch.jobs.gradients import watch_remaining_gradients
 from chainps.torch.jobs.objects import JobObjects
 from chainps.torch.jobs.padding import mask_gradients
 from chainps.torch.jobs.ranks import Ranks
 from chainps.torch.jobs.record import Schedule, Slot, find_applied_offsets
-from chainps.torch.jobs.store import JobStore, make_progress_assignment, record_load
+from chainps.torch.jobs.state import compute_checksum
+from chainps.torch.jobs.store import JobStore, list_training_jobs, make_progress_assignment
 from chainps.torch.jobs.stream import ReadShard, Stream, open_stream
 from chainps.torch.load_policy import is_keeping_rows
 from chainps.torch.parameter import ServerParameter, list_live_parameters, select_server_parameters
@@ -126,7 +129,9 @@ class Job:
         record.worker_hashes = sorted({*record.worker_hashes, *(worker_hash for _, _, worker_hash in workers)})
         client._own_workers.update(record.worker_hashes)
         client._native.sync(None)  # Pulls then have the writes of an interrupted `run_once`.
-        self._record, self._table = record, client.get_table(JOB_PREFIX + self.name)._native
+        table = client.get_table(JOB_PREFIX + self.name)
+        self._record, self._table = record, table._native
+        self._final_saver = FinalStateSaver(table, self._store, self._objects.by_key, self.name)
         self._finish_commit(self._check_completed_loads)
         self._earlier_schedules = record.schedules
         self._next_base_step = record.schedules[-1].get_end_step() if record.schedules else 0
@@ -135,18 +140,25 @@ class Job:
         self._previous_epoch: int | None = None  # Of the last call of iterate_batches.
         self._is_first_call = self._is_before_position = bool(state)
         self._has_finished_unit = self._is_committing = False
-        self.is_new = not state
+        self.is_new, self._first_save_count = not state, record.save_count
         self.epoch = self._first_epoch = record.epoch
         self.batch_index = record.next_batch_index * record.batching.get("accumulation_steps", 1)
         self.is_repeat, self.is_padding, self.is_step_due = False, False, True
         self.shard_name: str | None = None
         self._save_loader: Callable[[], None] | None = None  # Set during the epoch of a stateful loader.
+        self._accepts_differences = is_keeping_rows()
         self._ranks.gather_results(self._check_tables)
+        self._ranks.gather_results(self._check_objects)
         self._objects.resume_states(record, state, self.name)
         record.object_tables = sorted({*record.object_tables, *self._list_object_tables()})
         if state and JOB_PREFIX + self.name in client._resumed_jobs and client._get_push_window() is None:
             self._discard_gradients()
         client._resumed_jobs.add(JOB_PREFIX + self.name)
+        if not state and (previous_job := self._gate.job) is not None and previous_job.name != self.name:
+            record.predecessors = {previous_job.name: previous_job.save_count}
+        self._gate.trained_table_ids |= {*record.pushed_table_ids, *record.table_ids.values()}
+        self._gate.load_recorders[self.name] = self._final_saver.record_load
+        client._check_push_outside_batch = admit_push_outside_batch
         self._gate.replace_loads(self.name, loaded_tables)
         self._update_gate()
 
@@ -220,6 +232,8 @@ class Job:
                 f"run_once({key!r}) is new, but follows a repeated epoch before the saved position of job "
                 f"{self.name!r}, as after early stopping; begin the loop with job.epoch, or call it before the loop"
             )
+        if self._check_repeated_code in self._client._close_handlers:
+            self._ranks.gather_results(self._check_repeated_code)
         if self._is_before_position:
             self._restore_objects(reaches_position=False)
         else:
@@ -274,7 +288,7 @@ class Job:
         self._share_writes()  # Waits for the other ranks.
         client.sync()
         self._objects.take_snapshot()
-        structure = self._describe_structure()
+        structure, attributes = self._describe_structure(), self._objects.list_attributes()
         loaded_tables = self._gate.buffered_loads = set()
         self._gate.commit_checks = []
         try:
@@ -283,7 +297,7 @@ class Job:
                     function()
                 finally:
                     client._run_deferred_writes()
-            self._ranks.gather_results(lambda: self._check_structure(structure))
+            self._ranks.gather_results(lambda: self._check_structure(structure, attributes))
             self._check_loads(include_earlier=True)
             self._ranks.gather_results(self._gate.check_commit)
             names = {write.table.get_spec().name for write in writes}
@@ -311,7 +325,13 @@ class Job:
             repr(p.table.name): p.requires_grad for p in self._list_parameters()
         }
 
-    def _check_structure(self, old_structure: dict[str, object]) -> None:
+    def _check_structure(self, old_structure: dict[str, object], old_attributes: dict[str, str]) -> None:
+        for name, value in self._objects.list_attributes().items():
+            if old_attributes.get(name, value) != value:
+                raise UnsupportedOperationError(
+                    f"run_once() has set {name} to {value}, which no state holds, so a restart would lack that; set it "
+                    "in every run, from the epoch, or keep it in a buffer"
+                )
         for name, description in self._describe_structure().items():
             if old_structure.get(name, description) != description:
                 raise UnsupportedOperationError(
@@ -345,19 +365,26 @@ class Job:
         """Returns whether batches remain. It runs at the first request, as all epochs' iterators may exist at once."""
         record = self._record
         description = {"epoch": epoch, "batch_count": batches.batch_count} | batches.describe_batching()
+        identity = batches.describe_data()
         self._enter_call("the dataset, epoch, batch_size, shuffle, seed and accumulation_steps", description)
+        if isinstance(batches, EpochBatches):
+            self._ranks.check_equal_values("the checksum of the dataset's items", compute_checksum(identity))
         is_begun = epoch <= record.epoch and bool(record.schedules)
         is_finished = is_begun and (record.is_epoch_closed or record.next_batch_index >= batches.unit_count)
         is_position = self._is_before_position and is_begun and epoch == record.epoch and record.position_key is None
         self._ranks.gather_results(lambda: self._check_start(epoch, is_begun, is_position))
+        if is_begun and epoch == record.epoch and (record.has_remaining_batches() or not is_finished):
+            self._ranks.gather_results(lambda: self._check_data(epoch, batches))
         if is_position:
             self._restore_objects(reaches_position=True)
-        self._is_first_call = False
+        self._is_first_call, handlers = False, self._client._close_handlers
         if self._is_before_position and epoch < self._first_epoch:
             self._client._close_errors[self.name] = ConflictError(
                 f"the program has repeated epoch {epoch} of job {self.name!r}, but ended before its saved position in "
                 f"epoch {self._first_epoch}, as early stopping may; begin the loop with job.epoch"
             )
+        elif self._is_before_position and epoch == self._first_epoch and self._check_repeated_code not in handlers:
+            handlers.insert(0, self._check_repeated_code)
         if epoch < self._first_epoch or (is_finished and epoch == record.epoch):
             return False
         if self._is_before_position and record.position_key is not None:
@@ -375,8 +402,61 @@ class Job:
                 record, epoch=epoch, next_batch_index=0, load_end_index=0, batching=batches.describe_batching()
             )
             self._record.is_epoch_closed = False
+        self._record.data_identity = identity
         self._check_current_epoch(epoch)
         return batches.unit_count > 0
+
+    def _check_repeated_code(self) -> None:
+        """Call it if the program leaves the saved epoch elsewhere than at the saved call of `run_once`."""
+        if self._is_before_position and (names := self._objects.list_changed_entries()):
+            raise ConflictError(
+                f"the program has changed {names[0]} again after epoch {self.epoch} of job {self.name!r}, and has then "
+                f"omitted the saved run_once({self._record.position_key!r}), as early stopping may; make that change "
+                "inside job.run_once()"
+            )
+
+    def _check_data(self, epoch: int, batches: EpochBatches | Stream) -> None:
+        identity = self._record.data_identity
+        is_comparable = isinstance(batches, EpochBatches) or self._ranks.rank == 0  # A loader belongs to its rank.
+        if identity and is_comparable and not self._accepts_differences and not batches.has_data(identity):
+            raise ConflictError(
+                f"job {self.name!r} began epoch {epoch} with other items, another order or another batch size, and "
+                "would skip the wrong ones; seed each split and shuffle, or call resume() inside "
+                "`with chainps.torch.keep_server_rows()` to continue at the same index"
+            )
+
+    def _check_objects(self) -> None:
+        undone_modules = self._gate.undone_modules.pop(self.name, ())
+        for key, value in self._objects.by_key.items():
+            if self.is_new and not is_keeping_rows() and isinstance(value, torch.nn.Module) and value in undone_modules:
+                self._gate.undone_modules[self.name] = weakref.WeakSet(undone_modules)
+                raise ConflictError(
+                    f"the restored checkpoint precedes the first save of job {self.name!r}, but objects[{key!r}] has "
+                    "the undone training; restart the program, or construct the model again"
+                )
+        if not self.is_new:
+            return  # Saved objects keep their keys.
+        self._objects.check_optimized_layers()
+
+    def _check_other_jobs(self) -> None:
+        """Call it before the first new epoch of this process."""
+        tables = [p.table for p in self._list_parameters() if p.requires_grad]
+        records = list_training_jobs(self._get_store().table.client, *(table.name for table in tables))
+        for table_name in sorted(records.keys() - self._client._resumed_jobs):
+            name, record = table_name.removeprefix(JOB_PREFIX), records[table_name]
+            if {*record.table_ids.values(), *record.pushed_table_ids}.isdisjoint(t._native.get_id() for t in tables):
+                continue
+            if record.predecessors.get(self.name) == self._record.save_count and not self.is_new:
+                raise ConflictError(
+                    f"job {name!r} has followed epoch {self.epoch} of job {self.name!r}, and would discard the local "
+                    "training of a later one; make the decision to stop in job.run_once(), or iterate inside "
+                    "`with chainps.torch.keep_server_rows()`"
+                )
+            if self.is_new and self._has_default_name and any(s.worker_ids[0] == name for s in record.schedules):
+                raise ConflictError(
+                    f"job {name!r} has trained these tables, but the worker_id gives this job the name {self.name!r}; "
+                    f"pass name={name!r} to resume() to continue that job, or name={self.name!r} to start another"
+                )
 
     def _check_start(self, epoch: int, is_begun: bool, is_position: bool) -> None:
         record = self._record
@@ -386,6 +466,13 @@ class Job:
             self._objects.check_first_call(record, is_at_position=False)
         if epoch >= record.epoch:
             self._objects.check_arguments()
+        may_conflict = (
+            (self._has_default_name and not record.schedules)
+            if self.is_new
+            else record.save_count == self._first_save_count
+        )
+        if may_conflict and not is_begun and self._ranks.rank == 0 and not is_keeping_rows():
+            self._check_other_jobs()
         if self._is_before_position and epoch > record.epoch and record.has_remaining_batches():
             is_stream = "batch_size" not in record.batching and bool(record.shard_positions)
             has_later_batches = is_stream or bool(self._select_schedules(record.next_batch_index))
@@ -448,6 +535,7 @@ class Job:
         self._share_writes()
         schedule = self._save_position(boundaries, batches.unit_size)
         step_shift, iteration_count, has_pushed = 0, 0, False  # Each save begins a schedule with higher steps.
+        is_first_idle = False
         list_slots = functools.partial(schedule.iterate_slots, self._ranks.rank, batches.batch_count)
         loader = batches.load_batches(slot.batch_index for slot in list_slots())
         if prefetch is not None:
@@ -461,6 +549,8 @@ class Job:
                 self._client._run_deferred_writes()  # Writes to a Dense belong to this batch.
             has_pushed |= window.offset >= STEPS_PER_PUSH
             if not self.is_step_due:
+                if iteration_count < 2 and not slot.is_padding:
+                    is_first_idle = self._check_accumulation(slot, is_first_idle, window.offset > 0)
                 continue
             if slot.unit_index == 0 and not has_pushed and not self._has_finished_unit and self._is_untrained():
                 raise UnsupportedOperationError(  # A save would count a batch that has not been trained on.
@@ -480,6 +570,18 @@ class Job:
                 remaining_boundaries = [slot.group.stop, *(index for index in boundaries if index > slot.group.stop)]
                 base_step = self._save_position(remaining_boundaries, batches.unit_size).base_step
                 step_shift = base_step - slot.base_step - STEPS_PER_BATCH
+
+    def _check_accumulation(self, slot: Slot, is_first_idle: bool, has_pushed: bool) -> bool:
+        """Returns whether the first batch had no backward pass. A loop may defer all of a step's to its last batch."""
+        has_gradient = has_pushed or any(parameter.has_new_gradient for parameter in self._list_parameters())
+        if slot.batch_index == 0:
+            return not has_gradient
+        if is_first_idle and has_gradient:
+            raise UnsupportedOperationError(
+                "the second batch of iterate_batches() was taken before the backward pass of the first; pass "
+                "prefetch= instead of reading ahead"
+            )
+        return is_first_idle
 
     def _watch_gradients(self) -> None:
         parameters = [p for p in self._list_parameters() if p.has_new_gradient and p.gradient_job_name == self.name]
@@ -545,6 +647,7 @@ class Job:
             functools.partial(_check_push, self._gate, self.name, thread_id),
             has_applied_load,
         )
+        self._gate.skipped_replacements.clear()
         if self.is_repeat and not self.is_padding:
             client._mark_repeating_thread()
         try:
@@ -619,14 +722,26 @@ class Job:
         record.object_tables = sorted({*record.object_tables, *self._list_object_tables()})
         trained_tables = [p.table for p in parameters if p.requires_grad and p.has_optimizer]
         record.table_ids = {table.name: table._native.get_id() for table in trained_tables}
+        self._gate.trained_table_ids |= set(record.table_ids.values())
+        record.pushed_table_ids = sorted(self._gate.trained_table_ids)
         return self._objects.encode_states(record)
 
     def _update_gate(self) -> None:
-        mark_load = functools.partial(record_load, self._table, self._record.save_count)
+        self._final_saver.save_count = self._record.save_count
         has_save = not self.is_new or self._record.save_count > 0
         if not self._is_before_position:
             self._client._close_errors.pop(self.name, None)
-        self._gate.job = JobStatus(self.name, has_save, self._is_before_position, mark_load)
+            self._client._close_handlers[:] = [h for h in self._client._close_handlers if not self._is_own_check(h)]
+        self._gate.job = JobStatus(
+            self.name, has_save, self._is_before_position, self._record.save_count, self._accepts_differences
+        )
+        if has_save:
+            modules = filter(_has_local_parameters, self._objects.by_key.values())
+            self._gate.saved_modules[self.name] = weakref.WeakSet(modules)
+
+    def _is_own_check(self, handler: object) -> bool:
+        """Includes that of an earlier result of `resume` with this name."""
+        return isinstance(job := getattr(handler, "__self__", None), Job) and job.name == self.name
 
     def _get_store(self) -> JobStore:
         assert self._store is not None, "only rank 0 has it"
@@ -663,6 +778,7 @@ def _check_push(gate: Gate, job_name: str, thread_id: int, table_ids: set[int]) 
         )
     for table_id in table_ids:
         gate.check_training(table_id)
+    gate.trained_table_ids |= table_ids
 
 
 def _has_local_parameters(value: object) -> bool:

@@ -309,6 +309,12 @@ def _allocate(operator: Operator, gradient: ServerGradient, shape: Sequence[int]
 
 
 def _copy(operator: Operator, gradient: ServerGradient, source: Any, *_: Any) -> Any:
+    rows = gradient.rows
+    if type(source) is torch.Tensor and has_other_ranks() and not rows.is_averaged and rows.rank_count == 1:
+        raise UnsupportedOperationError(
+            "copy_() into the gradient of a server parameter could be an average of the ranks, which each would push; "
+            "let DistributedDataParallel average it, or edit it in place or through grad.rows.values"
+        )
     if not isinstance(source, ServerGradient) or source.shape != gradient.shape or source.rows.fill_value:
         gradient.rows.start_reuse()
         return NotImplemented

@@ -8,6 +8,7 @@ from torch.utils.data import DataLoader, IterableDataset
 
 from chainps._arguments import check_type, convert_integer
 from chainps.errors import ArgumentTypeError, InvalidArgumentError
+from chainps.torch.jobs.fingerprint import compute_item_checksums, select_sample_indices
 
 
 class EpochBatches:
@@ -51,6 +52,18 @@ class EpochBatches:
         length = None if is_extensible else len(self._dataset)
         batching = {"batch_size": self._batch_size, "shuffle_seed": self._seed, "dataset_length": length}
         return batching | ({"accumulation_steps": self.unit_size} if self.unit_size > 1 else {})
+
+    def describe_data(self) -> dict[str, int]:
+        """Returns the length, and by index the checksums of some items."""
+        length = len(self._dataset)
+        return {"length": length} | compute_item_checksums(self._dataset, select_sample_indices(length))
+
+    def has_data(self, identity: dict[str, int]) -> bool:
+        """Returns whether the dataset equals or extends the one for which `describe_data` has returned `identity`."""
+        checksums = compute_item_checksums(self._dataset, [int(key) for key in identity if key != "length"])
+        if any(identity[key] != checksum for key, checksum in checksums.items()):
+            return False
+        return len(self._dataset) == identity["length"] or (len(self._dataset) > identity["length"] and bool(checksums))
 
     def load_batches(self, batch_indices: Iterable[int]) -> Iterable[Any]:
         order: Any = range(len(self._dataset))

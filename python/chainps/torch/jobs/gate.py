@@ -7,8 +7,11 @@ import dataclasses
 import weakref
 from collections.abc import Callable
 
+from chainps import _native
+from chainps._push_window import STEPS_PER_PUSH
 from chainps.client import Client
 from chainps.errors import ConflictError, UnsupportedOperationError
+from chainps.snapshot import JOB_PREFIX
 from chainps.table import Table
 
 
@@ -19,7 +22,8 @@ class JobStatus:
     name: str
     has_save: bool
     is_before_position: bool  # Whether the program is repeating code that has preceded the last save.
-    record_load: Callable[[Table], None]  # Stores that the table is loaded after the last save.
+    save_count: int
+    accepts_differences: bool  # Whether it was resumed inside `keep_server_rows`.
 
 
 @dataclasses.dataclass
@@ -35,8 +39,23 @@ class Gate:
     final_loads: dict[int, tuple[str, str]] = dataclasses.field(default_factory=dict)
     earlier_loads: dict[int, tuple[str, str]] = dataclasses.field(default_factory=dict)
 
-    def discard_prefetches(self) -> None:
+    # By job name. Each stores that a table is loaded after the job's last save.
+    load_recorders: dict[str, Callable[[Table], None]] = dataclasses.field(default_factory=dict)
+    # By job name, the modules with local parameters that it has saved, and those that a rollback has followed.
+    saved_modules: dict[str, weakref.WeakSet[object]] = dataclasses.field(default_factory=dict)
+    undone_modules: dict[str, weakref.WeakSet[object]] = dataclasses.field(default_factory=dict)
+    # In the current batch: its job, its step plus the number of earlier pushes, and the table.
+    skipped_replacements: set[tuple[str, int, str]] = dataclasses.field(default_factory=set)
+    trained_table_ids: set[int] = dataclasses.field(default_factory=set)  # Of those that a job's batches push to.
+
+    def follow_rollback(self) -> None:
         self.rollback_count += 1
+        self.undone_modules |= self.saved_modules
+
+    def add_final_load(self, table: Table, job_name: str) -> None:
+        self.load_recorders[job_name](table)
+        self.earlier_loads.pop(table._native.get_id(), None)
+        self.final_loads[table._native.get_id()] = (table.name, job_name)
 
     def replace_loads(self, job_name: str, earlier_tables: dict[int, str]) -> None:
         """Call it when the job has loaded its objects, with the tables that were loaded after their save."""
@@ -78,13 +97,27 @@ _gates: weakref.WeakKeyDictionary[Client, Gate] = weakref.WeakKeyDictionary()
 def get_gate(client: Client) -> Gate:
     if (gate := _gates.get(client)) is None:
         gate = _gates.setdefault(client, Gate())
-        client._rollback_handlers.append(gate.discard_prefetches)
+        client._rollback_handlers.append(gate.follow_rollback)
     return gate
 
 
 def is_buffering(client: Client) -> bool:
     """Returns whether `run_once` is running. Each rank then makes every write itself, and those of rank 0 are sent."""
     return get_gate(client).buffered_loads is not None
+
+
+def admit_push_outside_batch(client: Client, pushes: "list[_native.Push]") -> None:
+    """Before the job's first save, no training precedes the push that a restart repeats."""
+    gate = get_gate(client)
+    if gate.job is None or not gate.job.has_save or is_buffering(client):
+        return
+    names = [push[0].get_spec().name for push in pushes if push[0].get_id() in gate.trained_table_ids]
+    names = [name for name in names if not name.startswith(JOB_PREFIX)]
+    if names and any(table.name == JOB_PREFIX + gate.job.name for table in client.list_tables()):
+        raise UnsupportedOperationError(
+            f"this push to {names[0]!r} is outside the batches of job {gate.job.name!r}, so a restart would repeat it; "
+            "push in a batch, assign in job.run_once(key, function), or use another client"
+        )
 
 
 def admit_write(table: Table, operator_name: str) -> None:
@@ -111,9 +144,11 @@ def admit_load(table: Table, *, is_change: bool = True) -> None:
     elif table.client._get_push_window() is not None:
         gate.check_training(table_id)
     elif table_id in gate.earlier_loads:
-        gate.final_loads[table_id] = gate.earlier_loads.pop(table_id)
-    elif not is_change or table_id in gate.final_loads:
+        gate.add_final_load(table, gate.earlier_loads[table_id][1])
+    elif not is_change:
         return
+    elif table_id in gate.final_loads:
+        gate.add_final_load(table, gate.final_loads[table_id][1])
     elif gate.job is None:
         gate.loads_without_job.add(table.name)
     elif gate.job.is_before_position:
@@ -122,8 +157,25 @@ def admit_load(table: Table, *, is_change: bool = True) -> None:
             "saved position; load initial weights only if job.is_new, and others in job.run_once(key, function)"
         )
     elif gate.job.has_save:
-        gate.job.record_load(table)
-        gate.final_loads[table_id] = (table.name, gate.job.name)
+        gate.add_final_load(table, gate.job.name)
+
+
+def admit_replacement(table: Table) -> None:
+    """Call it before a load or a replacement. Refuses to undo a swap with values that were read during it."""
+    if (window := table.client._get_push_window()) is None or window.is_padding or is_buffering(table.client):
+        return
+    gate, key = (
+        get_gate(table.client),
+        (window.job_name, window.base_step + window.offset // STEPS_PER_PUSH, table.name),
+    )
+    if window.is_next_write_skipped(table.name):
+        gate.skipped_replacements.add(key)
+    elif key in gate.skipped_replacements and gate.job is not None and not gate.job.accepts_differences:
+        raise ConflictError(
+            f"job {window.job_name!r} was interrupted between two overwrites of {table.name!r}, so if the second "
+            "restores trained values, those are lost; roll back to a checkpoint, and evaluate other values in "
+            "copy.deepcopy(model). To apply it anyway, call resume() inside `with chainps.torch.keep_server_rows()`"
+        )
 
 
 def admit_read(table: Table) -> None:

@@ -3,6 +3,7 @@
 An entry is the state of an object, except that an optimizer's hyperparameters are an entry of their own.
 """
 
+import inspect
 import logging
 import weakref
 from collections.abc import Iterator, Mapping
@@ -11,7 +12,7 @@ from typing import Any
 import torch
 
 from chainps._arguments import check_type
-from chainps.errors import ArgumentTypeError, ConflictError
+from chainps.errors import ArgumentTypeError, ConflictError, InvalidArgumentError
 from chainps.torch.jobs.ranks import Ranks
 from chainps.torch.jobs.record import JobRecord
 from chainps.torch.jobs.state import (
@@ -22,10 +23,24 @@ from chainps.torch.jobs.state import (
     get_state,
     load_state,
 )
+from chainps.torch.parameter import ServerParameter
 
 _GROUPS_SUFFIX = ".param_groups"
+_SCHEDULER_COUNTERS = {"last_epoch"}
+_WRAPPER = torch.nn.parallel.DistributedDataParallel  # Its forward pass changes its attributes.
+_EXCLUDED_STATE = "chainps: saved with the data position"
 
 _live_objects: "weakref.WeakSet[JobObjects]" = weakref.WeakSet()
+
+
+class _ExcludedLoader:
+    """Replaces an object that is also the source of the batches, whose position `LoaderReader` saves."""
+
+    def state_dict(self) -> str:
+        return _EXCLUDED_STATE
+
+    def load_state_dict(self, state: object) -> None:
+        pass
 
 
 class JobObjects:
@@ -44,6 +59,12 @@ class JobObjects:
         self._shared_keys: set[str] = set()  # Of the objects into which another job has loaded its state.
         _live_objects.add(self)
 
+    def exclude_loader(self, loader: object) -> None:
+        """Invariant: only one party loads a loader's state, because a loaded state applies to its next iteration."""
+        for key in [key for key, value in self.by_key.items() if value is loader]:
+            self.by_key[key] = _ExcludedLoader()
+            self._checksums |= self._compute_checksums({key: _EXCLUDED_STATE})
+
     def take_snapshot(self) -> None:
         """Collective. Sets the state to which `restore_snapshot` returns, and with which changes are compared."""
         self._snapshot = encode_state(states := self._get_states())
@@ -59,6 +80,33 @@ class JobObjects:
             groups = [[p.requires_grad for p in group["params"]] for group in getattr(value, "param_groups", ())]
             descriptions[f"objects[{key!r}]"] = ({name: p.requires_grad for name, p in parameters}, groups)
         return descriptions
+
+    def list_attributes(self) -> dict[str, str]:
+        """Returns the modules' public scalars, such as a dropout rate, except those that an extra state may hold."""
+        return {
+            f"objects[{key!r}].{prefix}{'.' * bool(prefix)}{name}": repr(attribute)
+            for key, value in self.by_key.items()
+            for prefix, layer in (value.named_modules() if isinstance(value, torch.nn.Module) else ())
+            if not _has_custom_state(layer) and not _has_custom_state(value) and not isinstance(layer, _WRAPPER)
+            for name, attribute in vars(layer).items()
+            if type(attribute) in (bool, int, float, str) and name != "training" and not name.startswith("_")
+        }
+
+    def check_optimized_layers(self) -> None:
+        """Refuses an optimizer whose parameters no object saves. A custom object may save any."""
+        values = self.by_key.values()
+        if not all(_is_replicated(v) or _is_scheduler(v) or isinstance(v, torch.amp.GradScaler) for v in values):
+            return
+        saved_ids = {id(p) for value in values if isinstance(value, torch.nn.Module) for p in value.parameters()}
+        for key, value in self.by_key.items():
+            parameters = [p for group in getattr(value, "param_groups", ()) for p in group["params"]]
+            if any(
+                p.requires_grad and id(p) not in saved_ids and not isinstance(p, ServerParameter) for p in parameters
+            ):
+                raise InvalidArgumentError(
+                    f"objects[{key!r}] trains parameters that no module of objects has, so a restart would reset them; "
+                    "add their module, or a torch.nn.ParameterList of them"
+                )
 
     def end_batches(self) -> None:
         """Call it at a `break`. Later changes are outside the batches."""
@@ -115,6 +163,9 @@ class JobObjects:
         record.changed_entries = sorted(set(record.changed_entries or ()).union(*(names for names, _ in reports)))
         if is_epoch_start or record.save_count == 0:
             record.start_checksums = sorted({checksum for _, checksums in reports for checksum in checksums})
+
+    def list_changed_entries(self) -> list[str]:
+        return [name for _, name in self._find_changes()]
 
     def check_first_call(self, record: JobRecord, *, is_at_position: bool) -> None:
         """Refuses a change of hyperparameters since `resume`. A new rate looks like a repeated scaling."""
@@ -194,7 +245,8 @@ class JobObjects:
 
     def _load_states(self, states: Mapping[str, Any]) -> None:
         for key, state in states.items():
-            load_state(key, self.by_key[key], state)
+            if not isinstance(state, str) or state != _EXCLUDED_STATE:
+                load_state(key, self.by_key[key], state)
         loaded_ids = {part for key in states for part in _iterate_part_ids(self.by_key[key])}
         for other in _live_objects - {self}:
             other._shared_keys |= {key for key, v in other.by_key.items() if loaded_ids & set(_iterate_part_ids(v))}
@@ -211,6 +263,9 @@ def _iterate_hyperparameters(prefix: str, value: object) -> Iterator[tuple[str, 
     if isinstance(value, torch.optim.lr_scheduler.LRScheduler):
         for name in vars(value).keys() & {"base_lrs", "max_lrs"}:
             yield f"{prefix} has {name}", repr(list(map(float, getattr(value, name))))
+        for name in sorted(vars(value).keys() & inspect.signature(type(value)).parameters.keys() - _SCHEDULER_COUNTERS):
+            if type(option := getattr(value, name)) in (int, float):
+                yield f"{prefix} has {name}", repr(float(option))
         for index, scheduler in enumerate(getattr(value, "_schedulers", [])):
             yield from _iterate_hyperparameters(f"{prefix}._schedulers[{index}]", scheduler)
 
@@ -218,6 +273,10 @@ def _iterate_hyperparameters(prefix: str, value: object) -> Iterator[tuple[str, 
 def _iterate_part_ids(value: object) -> Iterator[int]:
     """Includes layers, because one job may have a part of another's model."""
     return map(id, value.modules() if isinstance(value, torch.nn.Module) else [value])
+
+
+def _has_custom_state(module: torch.nn.Module) -> bool:
+    return any(getattr(type(module), n) is not getattr(torch.nn.Module, n) for n in ("get_extra_state", "state_dict"))
 
 
 def _is_scheduler(value: object) -> bool:

@@ -114,6 +114,12 @@ class JobRecord:
     start_checksums: list[int] = dataclasses.field(default_factory=list)
     first_checksums: list[int] = dataclasses.field(default_factory=list)
     initial_hyperparameters: dict[str, str] = dataclasses.field(default_factory=dict)
+    # Release 0.4.0 lacks the other fields.
+    data_identity: dict[str, int] = dataclasses.field(default_factory=dict)  # See EpochBatches.describe_data.
+    pushed_table_ids: list[int] = dataclasses.field(default_factory=list)
+    predecessors: dict[str, int] = dataclasses.field(
+        default_factory=dict
+    )  # The client's last job and its `save_count`.
 
     @classmethod
     def decode(cls, content: bytes) -> Self:

@@ -3,11 +3,16 @@
 from collections.abc import Mapping
 from typing import Any
 
+import torch
+from torch.utils._pytree import tree_leaves
+
 from chainps._arguments import check_type
-from chainps.errors import ArgumentTypeError, NotFoundError
+from chainps.errors import ArgumentTypeError, ConflictError, NotFoundError
 from chainps.snapshot import JOB_PREFIX, Snapshot, job_loaders
+from chainps.torch.jobs.record import JobRecord
 from chainps.torch.jobs.state import decode_state, load_state
 from chainps.torch.jobs.store import JobStore
+from chainps.torch.load_policy import is_keeping_rows
 
 
 def load_saved_objects(snapshot: Snapshot, name: str, objects: Mapping[str, Any]) -> None:
@@ -25,8 +30,26 @@ def load_saved_objects(snapshot: Snapshot, name: str, objects: Mapping[str, Any]
     states = decode_state(content[: len(content) - sum(record.rank_state_sizes)]) if record and content else {}
     if not objects.keys() <= states.keys():
         raise NotFoundError(f"job {name!r} has saved the objects {sorted(states)}, got {sorted(objects)}")
+    if record is not None and not is_keeping_rows():
+        states |= _read_final_states(store, record, bool(tree_leaves([states[key] for key in objects])))
     for key, value in objects.items():
         load_state(key, value, states[key])
+    torch.clear_autocast_cache()
+
+
+def _read_final_states(store: JobStore, record: JobRecord, has_local_state: bool) -> dict[str, Any]:
+    """Returns the states that replace those of the last save. Raises if none fit the snapshot's rows."""
+    advice = "use a later checkpoint or version, or call load_job_state() inside chainps.torch.keep_server_rows()"
+    if store.has_unapplied_writes(record):
+        raise ConflictError(f"the rows have only a part of the last run_once() of {store.table.name!r}; {advice}")
+    if not store.read_loaded_table_ids(record.save_count):
+        return {}
+    if (content := store.read_final_state(record.save_count)) is None and has_local_state:
+        raise ConflictError(
+            f"the rows were loaded after the last save of {store.table.name!r}, and its local layers are saved only "
+            f"at the next client.flush() or close() of rank 0; {advice}"
+        )
+    return {} if content is None else decode_state(content)
 
 
 job_loaders.append(load_saved_objects)

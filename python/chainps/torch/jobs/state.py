@@ -37,7 +37,7 @@ def decode_state(content: bytes) -> dict[str, Any]:
     try:
         with _allow_numpy_globals():  # Any worker can write to the table, so loading it must not run other code.
             return dict(torch.load(io.BytesIO(content), map_location="cpu", weights_only=True))
-    except pickle.UnpicklingError as error:
+    except (pickle.UnpicklingError, RuntimeError) as error:  # The latter is for a damaged archive.
         raise InvalidArgumentError(f"each state_dict() of objects must hold tensors and plain data: {error}") from None
 
 
@@ -95,8 +95,6 @@ def check_replicated_state(key: str, state: object) -> None:
 
 
 def _allow_numpy_globals() -> contextlib.AbstractContextManager[object]:
-    if torch.__version__ < "2.5":
-        return contextlib.nullcontext()
     # The block ends by removing its globals, including any that the program has allowed itself.
     new_globals = (_NUMPY_GLOBALS | _LAZY_GLOBALS) - set(torch.serialization.get_safe_globals())
     return torch.serialization.safe_globals(list(new_globals))

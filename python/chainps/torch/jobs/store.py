@@ -13,7 +13,7 @@ from chainps import _native
 from chainps._arguments import convert_timeout
 from chainps._write_buffer import BufferedWrite
 from chainps.client import Client
-from chainps.errors import ConflictError, NotFoundError
+from chainps.errors import ConflictError, InvalidArgumentError, NotFoundError
 from chainps.snapshot import JOB_PREFIX
 from chainps.table import Rows, Table
 from chainps.torch.jobs.record import JobRecord
@@ -29,12 +29,16 @@ _ROW_BYTES = _DIM * _BYTES_PER_VALUE
 # Region 5 has a row for each rank, with the job steps of its last push and of its last load. Version 1 used the
 # client's last step instead. Only version 3 has region 6. In region 7, the row of a table's id has 1 more than the
 # `save_count` after which that table was loaded. Region 8 has the `save_count` and the number of the last applied
-# write of a staging table, in which the nth write is region n.
+# write of a staging table, in which the nth write is region n. Region 9 has 1 more than the `save_count` that the
+# final state in region 10 follows, and its size. Release 0.4.0 ignores those two. See FinalStateSaver.
 _HEADER = struct.Struct("<4Q")
 _PROGRESS_REGION = 5
 _LOAD_REGION = 7
 _APPLIED_WRITE_REGION = 8
+_FINAL_HEADER_REGION, _FINAL_STATE_REGION = 9, 10
+_FINAL_HEADER = struct.Struct("<2Q")
 _STEP_BYTES = 24
+_MAX_UNCHECKED_BYTES = 1 << 24
 
 
 class JobStore:
@@ -133,11 +137,35 @@ class JobStore:
         self._slot, self._record_size, self._state_size = slot, len(content), len(state)
         self.table.client.sync()  # A checkpoint that has a later push of any rank then also has this save.
 
-    def _read_loaded_tables(self, save_count: int) -> dict[int, str]:
-        """Returns the ids and names of the arguments of `record_load` since that save."""
+    def clear_final_state(self) -> None:
+        self._write_region(_FINAL_HEADER_REGION, _FINAL_HEADER.pack(0, 0))
+        self.table.client.sync()  # A checkpoint that has a later write then also has this one.
+
+    def write_final_state(self, save_count: int, state: bytes) -> None:
+        """Call it after `clear_final_state`."""
+        self._write_region(_FINAL_STATE_REGION, state)
+        self._write_region(_FINAL_HEADER_REGION, _FINAL_HEADER.pack(save_count + 1, len(state)))
+        self.table.client.sync()
+
+    def read_final_state(self, save_count: int) -> bytes | None:
+        number, size = _FINAL_HEADER.unpack(self._read_region(_FINAL_HEADER_REGION, _FINAL_HEADER.size))
+        return self._read_region(_FINAL_STATE_REGION, size) if number == save_count + 1 else None
+
+    def has_unapplied_writes(self, record: JobRecord) -> bool:
+        last_number = record.save_count << 32 | len(record.staged_writes)
+        return bool(record.staged_writes) and self._read_applied_number() < last_number
+
+    def read_loaded_table_ids(self, save_count: int) -> set[int]:
+        """Returns those of the arguments of `record_load` since that save."""
         ids = self.table.list_ids()
         ids = ids[ids >> 32 == _LOAD_REGION]
-        table_ids = set(ids[(self.table.pull(ids) == _encode_number(save_count + 1)).all(1)] % (1 << 32))
+        return set(ids[(self.table.pull(ids) == _encode_number(save_count + 1)).all(1)] % (1 << 32))
+
+    def _read_applied_number(self) -> int:
+        return int.from_bytes(self._read_region(_APPLIED_WRITE_REGION, _STEP_BYTES), "little")
+
+    def _read_loaded_tables(self, save_count: int) -> dict[int, str]:
+        table_ids = self.read_loaded_table_ids(save_count)
         tables = self.table.client.list_tables() if table_ids else []
         return {table._native.get_id(): table.name for table in tables if table._native.get_id() in table_ids}
 
@@ -155,16 +183,18 @@ class JobStore:
         """Applies those that a saved `record` lists, each once. It keeps listing them until their table is dropped."""
         session = self.table.client
         tables = {table.name: table for table in session.list_tables()}
-        last_number = int.from_bytes(self._read_region(_APPLIED_WRITE_REGION, _STEP_BYTES), "little")
+        last_number = self._read_applied_number()
         for region, (name, table_id, kind, size) in enumerate(record.staged_writes, 1):
             number = record.save_count << 32 | region
-            if number > last_number and name in tables and tables[name]._native.get_id() == table_id:
+            if number <= last_number:
+                continue
+            parts = [_make_assignment(self.table._native, _APPLIED_WRITE_REGION, 0, number)]
+            if name in tables and tables[name]._native.get_id() == table_id:
                 arrays = np.load(
                     io.BytesIO(JobStore(session.get_table(record.staging_table))._read_region(region, size))
                 )
-                write = (tables[name]._native, arrays["ids"], arrays["values"], getattr(_native.WriteKind, kind))
-                progress = _make_assignment(self.table._native, _APPLIED_WRITE_REGION, 0, number)
-                session._native.assign([write, progress], None, convert_timeout(None), _native.PushReceipt())
+                parts.append((tables[name]._native, arrays["ids"], arrays["values"], getattr(_native.WriteKind, kind)))
+            session._native.assign(parts, None, convert_timeout(None), _native.PushReceipt())
         if record.staging_table not in tables:
             record.staged_writes = []
         session.sync()  # A checkpoint that has a later push of any rank then also has the writes.
@@ -181,6 +211,9 @@ class JobStore:
         return f"{JOB_PREFIX}.staging/{self.table._native.get_id()}/"
 
     def _read_region(self, region: int, byte_count: int) -> bytes:
+        """Invariant: a stored size allocates no more than the table holds, although unwritten rows read as zeros."""
+        if byte_count > _MAX_UNCHECKED_BYTES and byte_count > self.table.count_rows() * _ROW_BYTES:
+            raise InvalidArgumentError(f"table {self.table.name!r} is damaged: it lacks the {byte_count} saved bytes")
         words = pull_rows(self.table, _make_ids(region, byte_count)).astype("<u4")
         return words.view(np.uint8).reshape(-1, 4)[:, :_BYTES_PER_VALUE].tobytes()[:byte_count]
 

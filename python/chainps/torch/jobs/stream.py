@@ -5,13 +5,15 @@ Invariant: a shard is completed only once a save has all its batches, so a resta
 objects lack. A stateful loader is a shard of the job's own queue, which only its rank takes.
 """
 
-import base64
+import collections
 import contextlib
+import copy
 import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple, Protocol
 
 import torch
+from torch.utils._pytree import tree_map
 
 from chainps import _native
 from chainps import queue as queue_module
@@ -24,10 +26,10 @@ from chainps.errors import InvalidArgumentError, SupersededError, UnsupportedOpe
 from chainps.queue import Queue, ShardHolder
 from chainps.snapshot import JOB_PREFIX
 from chainps.torch.jobs.gradients import watch_remaining_gradients
+from chainps.torch.jobs.loader import LoaderReader, is_stateful_loader, make_mismatch_error
 from chainps.torch.jobs.objects import JobObjects
 from chainps.torch.jobs.ranks import Ranks
 from chainps.torch.jobs.record import JobRecord
-from chainps.torch.jobs.state import decode_state, encode_state
 from chainps.torch.parameter import list_live_parameters
 
 ReadShard = Callable[[str, int], Iterable[Any]]
@@ -42,7 +44,6 @@ class _StreamJob(Protocol):
     name: str
     batch_index: int
     shard_name: str | None
-    is_new: bool
     is_padding: bool
     is_step_due: bool
     _client: Client
@@ -58,6 +59,7 @@ class _StreamJob(Protocol):
 
     def _begin_epoch(self, epoch: int, batches: "Stream") -> bool: ...
     def _check_current_epoch(self, epoch: int) -> None: ...
+    def _is_untrained(self) -> bool: ...
     def _list_gathered_tables(self) -> list[str]: ...
     def _save_position(self, boundaries: list[int], unit_size: int) -> object: ...
     def _share_writes(self) -> None: ...
@@ -74,12 +76,6 @@ class _StreamJob(Protocol):
     ) -> contextlib.AbstractContextManager[PushWindow]: ...
 
 
-def _is_stateful_loader(dataset: object) -> bool:
-    has_state = hasattr(dataset, "state_dict") and hasattr(dataset, "load_state_dict")
-    is_map_style = hasattr(dataset, "__getitem__") and not isinstance(dataset, torch.utils.data.IterableDataset)
-    return has_state and isinstance(dataset, Iterable) and not is_map_style
-
-
 def open_stream(
     job: _StreamJob,
     source: Any,
@@ -94,7 +90,7 @@ def open_stream(
         raise InvalidArgumentError(
             f"read_shard must be passed with a chainps.Queue, and only then, got {read_shard} and {source!r:.80}"
         )
-    if not is_queue and not _is_stateful_loader(source):
+    if not is_queue and not is_stateful_loader(source):
         return None
     if names := [*dataset_options, *(["prefetch"] if prefetch and not is_queue else [])]:
         raise InvalidArgumentError(
@@ -124,12 +120,14 @@ class Stream:
     """One call of `Job.iterate_batches`. To the job it is an epoch of unknown length, whose units are iterations."""
 
     batch_count = unit_count = 2**63
+    _early_save_index: int | None = None  # A save precedes this iteration, whatever the interval.
 
     def __init__(self, job: _StreamJob, queue: Queue, read_shard: ReadShard, prefetch: Callable[[Any], object] | None):
         self._job, self._queue, self._read_shard, self._prefetch = job, queue, read_shard, prefetch
         self._cursor: ShardCursor | None = None
         self._batch: Any = None
         self._padding: Any = None
+        self._void_batches = collections.deque[Any]()  # `prefetch` has received them, and then their lease has ended.
         self._positions: dict[str, int] = {}
         self._position_changes: dict[str, int | None] = {}
         self._next_poll_time = 0.0
@@ -138,6 +136,12 @@ class Stream:
     def describe_batching(self) -> dict[str, Any]:
         return {"queue": self._queue.name, "queue_id": self._queue._native.get_id()}
 
+    def describe_data(self) -> dict[str, int]:
+        return {}
+
+    def has_data(self, identity: dict[str, int]) -> bool:
+        return identity == self.describe_data()
+
     def run_epoch(self, epoch: int) -> Iterator[Any]:
         job = self._job
         self._holder = ShardHolder(job._client)
@@ -145,7 +149,7 @@ class Stream:
             is_restart = job._is_before_position and epoch == job._record.epoch
             has_batches = job._begin_epoch(epoch, self)
             if is_restart and job._record.batching == self.describe_batching():
-                self._restore_source()
+                self._restore_source(has_batches)
             if has_batches:
                 job._ranks.gather_results(self._check_wrapping)
                 self._take_over_shards()
@@ -154,6 +158,7 @@ class Stream:
         finally:
             job._client._unfinished_window = None  # No write may join a batch once its lease is released.
             self._holder.release_shards()
+            self._close_source()
 
     def _run_iterations(self, epoch: int) -> Iterator[Any]:
         job = self._job
@@ -163,19 +168,20 @@ class Stream:
             statuses = self._read_batches()
             if any(status.applied_offset is not None for status in statuses):
                 with self._open_window(statuses, track_calling_loop()) as window:
-                    yield self._padding
+                    yield self._take_padding() if self._batch is None else self._batch
                     job._check_current_epoch(epoch)
                     self._holder.check_active()
                     window.is_in_loop = None
                     job._client._run_deferred_writes()  # Writes to a Dense belong to this batch.
-                if job.is_new and not (job._has_finished_unit or job.is_padding or window.offset >= STEPS_PER_PUSH):
+                has_trained = job._has_finished_unit or job.is_padding or window.offset >= STEPS_PER_PUSH
+                if iteration_index == 0 and not has_trained and job._is_untrained():
                     raise UnsupportedOperationError(  # A save would count a batch that has not been trained on.
                         "the second batch of iterate_batches() was taken before any push for the first; step in each "
                         "iteration, and pass prefetch= instead of reading ahead"
                     )
                 self._finish_batch()
                 iteration_index += 1
-                if iteration_index - saved_index < job._save_interval:
+                if iteration_index - saved_index < job._save_interval and iteration_index != self._early_save_index:
                     continue
             elif all(status.is_finished and not status.has_open_shard for status in statuses):
                 self._save_position(iteration_index, is_final=True)
@@ -185,6 +191,10 @@ class Stream:
                 continue
             self._save_position(saved_index := iteration_index)
 
+    def _take_padding(self) -> Any:
+        """The program may pair the results of `prefetch` with the batches in their order."""
+        return self._void_batches.popleft() if self._void_batches else _copy_batch(self._padding)
+
     def _check_wrapping(self) -> None:
         if len(self._job._worker_ids) > 1 and (names := self._job._list_gathered_tables()):
             raise UnsupportedOperationError(
@@ -192,7 +202,7 @@ class Stream:
                 "ranks without their positions; in a stream, wrap only the local layers"
             )
 
-    def _restore_source(self) -> None:
+    def _restore_source(self, has_batches: bool) -> None:
         """A queue needs nothing: `read_shard` receives the saved index."""
 
     def _take_over_shards(self) -> None:
@@ -225,8 +235,11 @@ class Stream:
         def run_action() -> _RankStatus:
             action()
             changes, self._position_changes = self._position_changes, {}
+            applied_offset = STEPS_PER_BATCH if self._void_batches else None
+            if self._cursor is not None and self._batch is not None:
+                applied_offset = self._cursor.get_applied_offsets().default
             return _RankStatus(
-                None if self._cursor is None or self._batch is None else self._cursor.get_applied_offsets().default,
+                applied_offset,
                 self._needs_shard(),
                 self._cursor is not None,
                 any(cursor.is_exhausted for cursor in self._holder.cursors),
@@ -245,18 +258,21 @@ class Stream:
         return statuses
 
     def _needs_shard(self) -> bool:
-        return self._cursor is None and not self._is_finished and time.monotonic() >= self._next_poll_time
+        is_idle = self._cursor is None and not self._void_batches
+        return is_idle and not self._is_finished and time.monotonic() >= self._next_poll_time
 
     def _read_batch(self) -> None:
         if (cursor := self._cursor) is None:
             return
         self._batch = cursor.read_batch()
-        if self._batch is not None:
-            self._padding = self._batch
+        if self._batch is not None and self._padding is None and len(self._job._worker_ids) > 1:
+            self._padding = _copy_batch(self._batch)
         if not cursor.is_open:
             self._cursor = None
             if not cursor.is_exhausted:
                 self._holder.cursors.remove(cursor)
+            while cursor.has_prefetched_batch():
+                self._void_batches.append(cursor.take_prefetched_batch())
 
     def _open_shard(self) -> None:
         if self._needs_shard() and (lease := self._acquire_lease()) is not None:
@@ -309,28 +325,35 @@ class Stream:
     def _save_source(self) -> None:
         """A queue needs nothing beside the positions."""
 
+    def _close_source(self) -> None:
+        """The cursors close the readers of a queue."""
+
 
 class LoaderStream(Stream):
     """Each rank iterates over its own loader, whose state is saved with the job."""
 
+    _early_save_index = 1  # Only the first batch then depends on a state from before it. See LoaderReader.
+
     def __init__(self, job: _StreamJob, loader: Any, epoch: int) -> None:
         queue = job._client.create_queue(f"{JOB_PREFIX}{job._table.get_id()}", max_attempt_count=2**32 - 1)
-        super().__init__(job, queue, lambda *_: loader, None)
-        self._loader = loader
+        super().__init__(job, queue, lambda *_: self._reader, None)
+        job._objects.exclude_loader(loader)
+        self._reader, self._batch_size = LoaderReader(loader, job.name), getattr(loader, "batch_size", None)
         self._shard_names = [f"{epoch}/{rank}" for rank in range(len(job._worker_ids))]
-        self._is_exhausted = False  # As of the last save, after which the loader would begin again.
 
     def describe_batching(self) -> dict[str, Any]:
         return {"stateful_loader_count": len(self._shard_names)}
 
-    def _restore_source(self) -> None:
-        if states := self._job._record.loader_states:
-            state = decode_state(base64.b64decode(states[self._job._ranks.rank]))
-            self._is_exhausted = state["is_exhausted"]
-            self._loader.load_state_dict(state["loader"])
+    def describe_data(self) -> dict[str, int]:
+        return {"batch_size": self._batch_size} if isinstance(self._batch_size, int) else {}
+
+    def _restore_source(self, has_batches: bool) -> None:
+        record, ranks = self._job._record, self._job._ranks
+        options = {"has_remaining_batches": has_batches, "is_at_start": record.next_batch_index == 0}
+        ranks.gather_results(lambda: self._reader.restore_position(record.loader_states[ranks.rank], **options))
 
     def _take_over_shards(self) -> None:
-        self._job._save_loader = self._save_source
+        self._job._save_loader = self._record_positions
         self._job._ranks.broadcast_result(lambda: self._queue.add_shards(self._shard_names))
         saved_positions = self._job._record.shard_positions.get("loaders", {})
         self._positions = {name: saved_positions.get(name, 0) for name in self._shard_names}
@@ -338,25 +361,30 @@ class LoaderStream(Stream):
 
     def _acquire_lease(self) -> _native.ShardLease | None:
         self._is_finished = True  # With this rank's only shard, whose batches come first.
-        lease = self._queue._native.take_shard(self._shard_names[self._job._ranks.rank])
-        if lease is not None and self._is_exhausted:
-            lease.complete()
-            return None
-        return lease
+        return self._queue._native.take_shard(self._shard_names[self._job._ranks.rank])
 
     def _read_batch(self) -> None:
         cursor = self._cursor
         super()._read_batch()
         if cursor is not None and not cursor.is_open and not cursor.is_exhausted:
             raise SupersededError(f"another process has taken over the loader of job {self._job.name!r}")
-        self._is_exhausted |= cursor is not None and cursor.is_exhausted
+        if cursor is not None and cursor.is_exhausted and cursor.get_applied_offsets().default > 0:
+            raise make_mismatch_error(self._job.name)
 
     def _save_source(self) -> None:
-        def encode_loader() -> str:
-            state = {"is_exhausted": self._is_exhausted, "loader": self._loader.state_dict()}
-            return base64.b64encode(encode_state(state)).decode()
+        self._job._ranks.gather_results(self._reader.advance_position)
+        self._record_positions()
 
-        self._job._record.loader_states = self._job._ranks.gather_results(encode_loader)
+    def _record_positions(self) -> None:
+        self._job._record.loader_states = self._job._ranks.gather_results(self._reader.encode_position)
+
+    def _close_source(self) -> None:
+        self._reader.close()
+
+
+def _copy_batch(batch: Any) -> Any:
+    """The loop may modify its batch. A deep copy of a tensor would include all of its storage."""
+    return tree_map(lambda leaf: leaf.detach().clone() if torch.is_tensor(leaf) else copy.copy(leaf), batch)
 
 
 def _refuse_position(_job_step: int, _load_job_step: int) -> "_native.Push":

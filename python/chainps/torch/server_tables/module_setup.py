@@ -27,6 +27,7 @@ from chainps.torch.server_tables.proposals import (
     run_exclusively,
     write_proposal,
 )
+from chainps.torch.server_tables.reads import compute_checksum
 from chainps.torch.server_tables.record import (
     CLAIM_ROW,
     encode_integer,
@@ -41,6 +42,8 @@ _REPLACING_OPERATORS = frozenset(
     ["copy_", "fill_", "zero_", "normal_", "uniform_", "random_", "bernoulli_", "exponential_", "log_normal_"]
 ) | {"cauchy_", "geometric_", "set_", "reset_parameters"}
 UNTRACKED_WRITE = "write through NumPy, a collective or compiled code"  # Only a comparison of values finds it.
+_PRETRAINED_WRITE = "from_pretrained() of these values"
+_CHECKSUM_MARK = zlib.crc32(b"has checksums")  # In a signature that would include `_PRETRAINED_WRITE`.
 
 _logger = logging.getLogger("chainps")
 # The row counts of the tables whose proposals have ended, and their handles at that time.
@@ -133,14 +136,28 @@ class ModuleSetup:
         if not job_gate.is_buffering(self.client):  # `run_once` commits all its writes together, and once.
             is_assignment = operator_name.removeprefix("_foreach_") in _REPLACING_OPERATORS or _is_in_initializer()
             self._check_later_write(table, operator_name, is_replacement=is_assignment and rows is None)
+            if is_assignment and rows is None and operator_name != "reset_parameters":
+                job_gate.admit_replacement(table)
         return False
 
-    def add_write(self, table: Table, description: str, extent: object = None, first_row: int = 0) -> None:
+    def add_write(
+        self, table: Table, description: str, extent: object = None, first_row: int = 0, *, is_checked: bool = True
+    ) -> None:
         """Adds a write to the signature. Raises if the table is initialized, and the write is new."""
         write_hash, status = zlib.crc32(f"{description} {extent}".encode()), self.get_statuses()[table]
-        if first_row < status.record.row_count or not status.record.has_setup:
+        if is_checked and (first_row < status.record.row_count or not status.record.has_setup):
             self._check_signature(table, status, {write_hash: description})
         self._writes[table][write_hash] = description
+
+    def propose_pretrained_rows(self, table: Table, rows: Rows) -> None:
+        """Raises if other values have initialized the table. The signatures of release 0.4.0 do not tell."""
+        record = self.get_statuses()[table].record
+        if not is_keeping_rows() and (not record.has_setup or _CHECKSUM_MARK in record.signature):
+            has_grown = self.get_statuses()[table].is_initialized and len(rows) > record.row_count
+            # DistributedDataParallel may yet replace this rank's values. Otherwise the end of the setup checks them.
+            may_follow = has_other_ranks() and distributed.get_rank() > 0
+            self.add_write(table, _PRETRAINED_WRITE, compute_checksum(rows), is_checked=not (has_grown or may_follow))
+        self.propose_rows(table, rows)
 
     def _check_later_write(self, table: Table, operator_name: str, *, is_replacement: bool) -> None:
         """Refuses what may be an initialization, which each restart would repeat, or a swap, which a crash exposes."""
@@ -213,6 +230,8 @@ class ModuleSetup:
                     if status.adopts_signature and self._writes[table]:
                         _logger.warning("%r keeps the values of its unknown setup", table.name)
                     status.record.signature |= self._writes[table].keys()
+                    if not status.record.has_setup:
+                        status.record.signature.add(_CHECKSUM_MARK)
                 write_proposal(session, statuses, self.proposal, is_sparse=self.is_sparse)
 
         if self.proposal:

@@ -14,7 +14,7 @@ from chainps.torch.jobs import gate as job_gate
 from chainps.torch.load_policy import is_overwriting_rows
 from chainps.torch.ranks import has_other_ranks
 from chainps.torch.server_tables.module_setup import ModuleSetup
-from chainps.torch.server_tables.reads import compute_checksum, get_exact_table, pull_rows
+from chainps.torch.server_tables.reads import compute_checksum, compute_initial_rows, get_exact_table, pull_rows
 from chainps.torch.server_tables.trainers import count_other_trainers, find_other_job, list_trainers
 from chainps.torch.server_tables.writes import load_once, overwrite_rows
 
@@ -71,6 +71,8 @@ def apply_loads(setup: ModuleSetup, loads: list[Load]) -> None:
     for load in loads:
         job_gate.admit_load(load.table, is_change=is_change)
     if is_change:
+        if not loads[0].is_state:
+            job_gate.admit_replacement(loads[0].table)
         load_once(loads[0].table, lambda: _write_changes(_list_changes(loads)))
 
 
@@ -113,9 +115,24 @@ def _write_changes(all_changes: list[Load]) -> None:
         old_rows = None if is_overwriting_rows() else changes.old_rows
         overwrite_rows(table, changes.ids, changes.rows, old_rows=old_rows, is_state=changes.is_state)
         if old_rows is not None:
+            _overwrite_removed_rows(changes)
             _check_simultaneous_pushes(table)
         if old_rows is not None and job_gate.is_buffering(client):
             job_gate.get_gate(client).commit_checks.append(functools.partial(_check_simultaneous_pushes, table))
+
+
+def _overwrite_removed_rows(changes: Load) -> None:
+    """A row that the policy has removed since it was read fails the comparison, but equals its initial values."""
+    table, policy = changes.table, changes.table.row_policy
+    if policy.ttl_s is None and policy.max_row_count is None:
+        return
+    if changes.is_state:
+        initial_rows = np.tile(table._native.get_spec().compute_initial_state(), (len(changes.ids), 1))
+    else:
+        initial_rows = compute_initial_rows(table, changes.ids)
+    (indices,) = ((initial_rows != changes.old_rows).any(1) & (initial_rows != changes.rows).any(1)).nonzero()
+    ids, rows = changes.ids[indices], changes.rows[indices]
+    overwrite_rows(table, ids, rows, old_rows=initial_rows[indices], is_state=changes.is_state)
 
 
 def _check_simultaneous_pushes(table: Table) -> None:
