@@ -8,7 +8,7 @@ from harness import run_chainps, wait_until
 
 import chainps
 
-pytestmark = pytest.mark.large
+pytestmark = [pytest.mark.large, pytest.mark.timeout(1800)]
 
 MILLION = 1_000_000
 GENERATION_GAP_S = 3  # Rows are ordered only by the second of their write.

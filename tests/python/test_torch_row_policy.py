@@ -43,6 +43,23 @@ def test_load_reaches_a_row_that_is_removed_before_its_commit(cluster, client, n
     assert read_counts(cluster, name, 3) == [7] * 3
 
 
+def test_pretrained_rows_that_may_expire_need_an_initializer(client, name):
+    options = {"client": client, "name": name, "row_policy": chainps.RowPolicy(ttl_s=3600)}
+    with pytest.raises(chainps.InvalidArgumentError, match="removes pretrained rows"):
+        Embedding.from_pretrained(torch.ones(2, 4), **options)
+    model = Embedding.from_pretrained(torch.ones(2, 4), initializer=chainps.Zeros(), **options)
+    model.table.delete_rows([0])
+    assert model(torch.tensor([0, 1])).tolist() == [[0] * 4, [1] * 4]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the servers know only the table's initializer")
+def test_a_removed_row_returns_to_its_value_from_nn_init(client, name):
+    model = Embedding(2, 4, client=client, name=name)
+    torch.nn.init.constant_(model.weight, 0.5)
+    model.table.delete_rows([0])
+    assert model(torch.tensor([0])).tolist() == [[0.5] * 4]
+
+
 def test_padding_stays_zero_after_its_row_has_expired(client, name):
     model = Embedding(10, 4, padding_idx=0, client=client, name=name)
     initial_row = model(torch.tensor([0, 1]))[1]

@@ -86,6 +86,12 @@ class _EmbeddingBase(ServerModule):
         self.padding_idx = None if padding_idx is None else _convert_padding_id(padding_idx, num_embeddings)
         self.scale_grad_by_freq = scale_grad_by_freq
         self.norm_type, self.sparse = norm_type, sparse
+        removes_rows = isinstance(row_policy, RowPolicy) and (row_policy.ttl_s or row_policy.max_row_count)
+        if _weight is not None and removes_rows and initializer is None:
+            raise InvalidArgumentError(
+                f"row_policy={row_policy} removes pretrained rows, which do not return; pass the initializer that "
+                "they then read as, such as initializer=chainps.Zeros()"
+            )
         # With `_weight` no row of this module comes from the initializer, so any existing one is accepted.
         required_initializer = initializer if _weight is None else None
         settings = TableSettings(client, optimizer, required_initializer, initializer or Normal(), create, row_policy)
