@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kStallTimeout = 1s;
 /// A sync() repeats its barrier within this time for as long as it waits.
 constexpr Duration kBarrierRetention = 500ms;
+/// Commits, which release memory, must not be admitted one at a time.
+constexpr uint64_t kMinRequestShareBytes = 16 * kKiB;
 }  // namespace
 
 Admission::Admission(const ServerContext& server, const RangeConfig& config, const RangeLog& log,
@@ -19,14 +21,14 @@ Admission::Admission(const ServerContext& server, const RangeConfig& config, con
       clock_(server, config, log, append_entry_, [this] { return memory_admission_.has_free_memory(); }),
       memory_admission_(server, config, log, replies, clock_,
                         [this](Buffer request) { merge_or_append_request(std::move(request)); }),
-      disk_admission_(server, config, log, replies, memory_admission_),
+      disk_admission_(server, log, replies, memory_admission_),
       merger_(server.transport, server.limits.merge_delay, append_entry_),
       progress_time_(server.transport.get_time()) {}
 
 void Admission::submit_request(Buffer request, bool is_synced) {
   if (get_header<RequestHeader>(request).operation == Operation::kBarrier)
     barrier_expiry_time_ = server_.transport.get_time() + kBarrierRetention;
-  if (const auto refusal = check_request(request)) {
+  if (const auto refusal = check_request(request, is_synced)) {
     replies_.refuse_request(request, *refusal);
   } else if (is_synced) {
     const Operation operation = get_header<RequestHeader>(request).operation;
@@ -37,9 +39,8 @@ void Admission::submit_request(Buffer request, bool is_synced) {
   }
 }
 
-std::optional<Outcome> Admission::check_request(const Buffer& request) const {
-  if (is_stalled() ||
-      log_.get_retained_bytes() + held_bytes_ + commit_pacer_.get_held_bytes() > server_.limits.retained_bytes) {
+std::optional<Outcome> Admission::check_request(const Buffer& request, bool is_synced) const {
+  if (is_stalled() || !has_memory_for(request, is_synced)) {
     record_probe("head_retry");
     return Outcome{ReplyCode::kRetry};
   }
@@ -50,14 +51,16 @@ std::optional<Outcome> Admission::check_request(const Buffer& request) const {
   if (header.operation == Operation::kAdvanceTime) {
     return Outcome{ReplyCode::kInvalidRequest, std::string("only the head of a range advances its time")};
   }
-  if (header.operation != Operation::kStage) return std::nullopt;
-
-  const RangeState& state = log_.get_state();
-  // Each worker's oldest pending push is always admitted, so that some push can commit and release its fragments.
-  if (state.sessions.get_staged_bytes() > server_.limits.staged_bytes && header.sequence > header.commit.sequence + 1) {
-    return Outcome{ReplyCode::kRetry};
-  }
   return std::nullopt;
+}
+
+bool Admission::has_memory_for(const Buffer& request, bool is_synced) const {
+  const uint64_t limit_bytes = std::min<uint64_t>(
+      std::max(disk_admission_.get_memory_share().pending_bytes, kMinRequestShareBytes), server_.limits.retained_bytes);
+  // A fragment waits in its PushQueue instead, where a refusal does not cost its payload again and again.
+  const bool has_queue = is_synced && classify_request(request) != RequestClass::kOther;
+  const size_t retained_bytes = has_queue ? 0 : log_.get_retained_bytes(RequestClass::kOther);
+  return retained_bytes + held_bytes_ + commit_pacer_.get_held_bytes() <= limit_bytes;
 }
 
 void Admission::hold_request(Buffer request) {
@@ -114,6 +117,7 @@ void Admission::detect_stall(bool is_synced) {
     is_stall_reported_ = true;
     refuse_requests(take_held_requests());
     refuse_requests(commit_pacer_.take_held_requests());
+    disk_admission_.refuse_waiting_fragments();
     refuse_retained_entries();
   }
 }

@@ -16,9 +16,9 @@ namespace chainps {
 /// Takes a request from its arrival at the head to the log. Whatever may fail is refused here, so that applying an
 /// entry cannot. The stages are:
 ///
-///  1. Validation, and the limits on retained and staged bytes. Until SYNC, the request is then held.
+///  1. Validation, and the range's MemoryShare. Until SYNC, the request is then held.
 ///  2. CommitPacer, which may hold a request that carries a large commit.
-///  3. DiskAdmission, which may delay a large fragment.
+///  3. DiskAdmission, which may delay a fragment.
 ///  4. MemoryAdmission, which may defer a fragment that creates rows.
 ///  5. PushMerger, which may sum a fragment with those of other workers.
 class Admission {
@@ -43,12 +43,13 @@ class Admission {
   /// Head only. Advances the range's time. Once the range has made no progress for a second, answers RETRY to its
   /// pending requests and to new ones.
   void detect_stall(bool is_synced);
-  /// Whether a sync() or a large push waits for the commits of the staged fragments.
+  /// Whether a sync() or a queued fragment waits for the commits of the staged fragments.
   [[nodiscard]] bool are_commits_awaited() const;
 
  private:
   /// Returns the refusal of `request`, or nullopt to admit it.
-  [[nodiscard]] std::optional<Outcome> check_request(const Buffer& request) const;
+  [[nodiscard]] std::optional<Outcome> check_request(const Buffer& request, bool is_synced) const;
+  [[nodiscard]] bool has_memory_for(const Buffer& request, bool is_synced) const;
   void hold_request(Buffer request);
   std::vector<Buffer> take_held_requests();
   void refuse_requests(const std::vector<Buffer>& requests) const;

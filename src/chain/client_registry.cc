@@ -7,8 +7,8 @@
 
 namespace chainps {
 namespace {
-/// The limit on the backlog of all clients, in units of the limit for one.
-constexpr size_t kTotalQueueLimitFactor = 8;
+/// The small replies of one call are no backlog.
+constexpr size_t kMinBacklogBytes = 64 * kKiB;
 }  // namespace
 
 void ClientRegistry::add_connection(ConnectionId connection, const ClientHello& hello) {
@@ -144,14 +144,14 @@ bool ClientRegistry::is_congested(ClientId client) {
 
 bool ClientRegistry::is_backlog_excessive(size_t queued_bytes) {
   if (queued_bytes > queue_limit_bytes_) return true;
-  const size_t total_limit_bytes = kTotalQueueLimitFactor * queue_limit_bytes_;
-  if (queued_bytes <= Buffer::kBlockBytes || total_queued_bytes_ <= total_limit_bytes) return false;
+  // A client that reads is always served, whatever those that do not read have queued.
+  if (queued_bytes <= kMinBacklogBytes || total_queued_bytes_ <= total_limit_bytes_) return false;
   if (std::exchange(recount_time_, transport_.get_time()) != transport_.get_time()) {
     total_queued_bytes_ = 0;
     for (const auto& [connection, client] : connections_)
       total_queued_bytes_ += transport_.get_queued_bytes(connection);
   }
-  return total_queued_bytes_ > total_limit_bytes;
+  return total_queued_bytes_ > total_limit_bytes_;
 }
 
 bool ClientRegistry::try_send_reply(const Buffer& reply) {
@@ -160,7 +160,8 @@ bool ClientRegistry::try_send_reply(const Buffer& reply) {
   if (found == clients_.end()) {
     // No reply circles, because a thread announces a disconnection before it passes on that client's replies.
     const std::optional<uint32_t> thread_index = find_thread(id);
-    return thread_index && siblings_.try_send_frame(*thread_index, reply);
+    if (thread_index) siblings_.send_reply(*thread_index, reply);
+    return thread_index.has_value();
   }
   Client& client = found->second;
   const ConnectionId connection = client.get_reply_connection();

@@ -63,6 +63,7 @@ class ClientRegistry {
   /// Whether `client` can receive no rows now: it is disconnected, its backlog exceeds `queue_limit_bytes`, or it has a
   /// backlog while that of all clients is too large.
   [[nodiscard]] bool is_congested(ClientId client);
+  void set_total_queue_limit(size_t byte_count) { total_limit_bytes_ = byte_count; }
 
   /// Returns false if the reply's client is not connected to this server. A client that does not read gets RETRY
   /// instead of rows, and finally loses its connection.
@@ -116,6 +117,7 @@ class ClientRegistry {
   uint32_t thread_index_;
   uint32_t timeout_factor_ = 1;
   size_t queue_limit_bytes_;
+  size_t total_limit_bytes_ = SIZE_MAX;
   size_t total_queued_bytes_ = 0;  // An upper bound: the sum at `recount_time_`, plus the replies since then.
   TimePoint recount_time_;
   uint64_t reply_count_ = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "chain/copy_window.h"
+#include "chain/push_limit.h"
 #include "chain/server_context.h"
 #include "range/stream_messages.h"
 
@@ -27,9 +28,9 @@ class CopyStream {
   [[nodiscard]] bool is_start_deferred() const { return !is_started_ && link_->is_open(); }
   /// The last entry that the joiner is known to hold.
   [[nodiscard]] LogIndex get_echoed_index() const { return echoed_index_; }
-  void set_push_limit(uint64_t limit_bytes) { push_limit_bytes_ = limit_bytes; }
+  void set_push_limit(const PushLimit& limit) { push_limit_ = limit; }
   /// The latest that the joiner has reported.
-  [[nodiscard]] uint64_t get_push_limit() const { return push_limit_bytes_; }
+  [[nodiscard]] const PushLimit& get_push_limit() const { return push_limit_; }
 
  private:
   bool try_start_stream();
@@ -62,7 +63,7 @@ class CopyStream {
   LogIndex sent_index_{};
   LogIndex echoed_index_{};
   LogIndex announced_applied_index_{};
-  uint64_t push_limit_bytes_ = UINT64_MAX;
+  PushLimit push_limit_;
 
   // Offsets in the ReplayLog. The entries from `replay_end_` on are sent as new entries.
   size_t replay_cursor_ = 0;

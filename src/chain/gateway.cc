@@ -72,7 +72,7 @@ void Gateway::add_to_group(ConnectionId connection, const RequestHeader& request
 
 void Gateway::send_reply(uint32_t thread_index, const Buffer& reply) {
   if (thread_index != thread_index_) {
-    siblings_.try_send_frame(thread_index, reply);  // A reply to a stalled thread is dropped; the client asks again.
+    siblings_.send_reply(thread_index, reply);
   } else if (const auto& header = get_header<ReplyHeader>(reply); header.code == ReplyCode::kProbeOwner) {
     if (const auto worker = decode_value<WorkerId>(get_body<ReplyHeader>(reply)))
       awaited_owners_[header.client] = {*worker, transport_.get_time() + kAwaitedOwnerLifetime};
@@ -96,7 +96,7 @@ bool Gateway::try_pass_commit(const CommitNotice& notice) {
 bool Gateway::try_collect_reply(const Buffer& reply) {
   const auto& header = get_header<ReplyHeader>(reply);
   const auto client = groups_.find(header.client);
-  if (client == groups_.end()) return false;
+  if (client == groups_.end() || header.code == ReplyCode::kLaterPush) return false;
   Groups& groups = client->second;
   for (auto group = groups.begin(); group != groups.end(); ++group) {
     auto& request_ids = group->unanswered_request_ids;

@@ -35,6 +35,10 @@ class Gateway {
   void handle_request(ConnectionId connection, Buffer request);
   /// Sends `reply` to its client by way of the thread `thread_index`.
   void send_reply(uint32_t thread_index, const Buffer& reply);
+  /// Whether send_reply() would replace rows for `client` with RETRY.
+  [[nodiscard]] bool is_congested(uint32_t thread_index, ClientId client) const {
+    return thread_index == thread_index_ ? clients_.is_congested(client) : siblings_.is_congested(thread_index);
+  }
   /// Makes the thread `thread_index`, which has the connection of `client`, probe it as the owner of `worker`.
   void request_owner_probe(uint32_t thread_index, ClientId client, WorkerId worker);
   /// Passes `notice` on if another thread holds its first range. Returns whether one does.

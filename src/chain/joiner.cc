@@ -227,17 +227,17 @@ uint64_t Joiner::get_push_limit() const {
 }
 
 void Joiner::report_push_limit() {
-  const uint64_t limit_bytes = get_push_limit();
-  if (std::exchange(reported_limit_bytes_, limit_bytes) == limit_bytes) return;
-  tail_->send_frame(
-      ChainMessageBuilder{config_.id, config_.epoch}.build_message(FrameType::kPushLimit, LogIndex{limit_bytes}));
+  Buffer report = limit_reporter_.build_report({config_.id, config_.epoch},
+                                               {get_push_limit(), server_.account.get_range_share(config_.arc)});
+  if (!report.empty()) tail_->send_frame(std::move(report));
 }
 
 void Joiner::handle_tick() {
   if (get_log() == nullptr) return;
   report_push_limit();
   // The end of a copy releases the joiner log.
-  if (reported_limit_bytes_ == 0) server_.directory.await_free_space(/*awaits_snapshot=*/!is_copy_abandoned_);
+  if (limit_reporter_.get_reported_limit().disk_bytes == 0)
+    server_.directory.await_free_space(/*awaits_snapshot=*/!is_copy_abandoned_);
 }
 
 void Joiner::send_echo() {

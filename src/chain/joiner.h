@@ -2,6 +2,7 @@
 
 #include "chain/catch_up.h"
 #include "chain/joiner_log.h"
+#include "chain/push_limit.h"
 #include "chain/role.h"
 #include "disk/log_writer.h"
 
@@ -68,7 +69,7 @@ class Joiner final : public Role {
   bool uses_former_member_ = false;
   std::unique_ptr<LogWriter> log_file_;  // This epoch's part of the joiner log, once that is on disk.
   LogIndex echoed_index_{};
-  uint64_t reported_limit_bytes_ = UINT64_MAX;
+  PushLimitReporter limit_reporter_;
   uint64_t received_chunk_number_ = 0;
   uint64_t echoed_chunk_number_ = 0;
   std::optional<TimePoint> memory_deadline_;  // Set while the copy waits for memory.

@@ -21,7 +21,7 @@ bool JoinerLog::try_append_to_memory(const Buffer& frame) {
       server_.memory.get_savable_bytes() / 2 / server_.map.find_server(server_.id)->info.thread_count;
   if (!files_.empty() || server_.is_durable() ||
       server_.joiner_log_bytes + wasted_bytes + frame.size() >
-          std::min(server_.limits.joiner_log_bytes, savable_bytes)) {
+          std::min(server_.account.get_joiner_log_budget(), savable_bytes)) {
     return false;
   }
   if (segments_.empty()) first_map_version_ = server_.map.version;

@@ -10,7 +10,7 @@ namespace chainps {
 
 /// The entries and kStreamApply messages that a server received as a joiner while its range had a former member,
 /// stamped with the epoch of receipt. A rebuild replays them on that server's replica. They are kept in memory up to
-/// the thread's joiner_log_bytes, and from then on in files. With durability = "disk", all are kept in files, and so
+/// the MemoryAccount's budget, and from then on in files. With durability = "disk", all are kept in files, and so
 /// are those from a synced epoch on. It also holds the files of a SyncedEpochWriter, which only a later process reads.
 class JoinerLog {
  public:

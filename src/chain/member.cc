@@ -124,7 +124,7 @@ void Member::request_owner_probes() const {
 }
 
 void Member::relay_commit(const CommitNotice& notice) {
-  if (predecessor_->get_queued_bytes() > server_.limits.client_queue_bytes) return;
+  if (predecessor_->get_queued_bytes() > server_.account.get_relay_budget()) return;
   record_probe("relayed_commit");
   predecessor_->send_frame(encode_message(notice));
 }
@@ -133,9 +133,9 @@ void Member::relay_request(Buffer request) {
   if (is_head()) {
     server_.clients.record_activity(get_header<RequestHeader>(request).client);
     handle_request(std::move(request));
-  } else if (predecessor_->is_open() && predecessor_->get_queued_bytes() <= server_.limits.client_queue_bytes) {
+  } else if (predecessor_->is_open() && predecessor_->get_queued_bytes() <= server_.account.get_relay_budget()) {
     record_probe("relayed_request");
-    relay_cache_.add_request(request);
+    relay_cache_.add_request(request, admission_.get_disk_admission().get_memory_share().pending_bytes);
     predecessor_->send_frame(std::move(request));
   } else {
     record_probe("relay_refused");
@@ -151,12 +151,12 @@ void Member::handle_link_open(Link& link) {
 void Member::handle_link_close(Link& link) {
   if (&link == predecessor_.get()) {
     relay_cache_.clear();
-    admission_.get_disk_admission().reset_report();
+    limit_reporter_ = {};
   }
   if (&link == successor_.get()) {
     successor_index_.reset();
     successor_cache_.clear();
-    admission_.get_disk_admission().set_downstream_limit(DiskAdmission::kNoLimit);
+    admission_.get_disk_admission().set_downstream_limit({});
   }
   for (CopyStream& stream : streams_) {
     if (!stream.uses_link(link)) continue;
@@ -174,12 +174,12 @@ void Member::handle_link_frame(Link& link, Buffer frame) {
   } else if (get_frame_type(frame) == FrameType::kReplayRefusal) {
     log_->set_replay_log(nullptr);  // So that the next epoch copies the rows.
   } else if (get_frame_type(frame) == FrameType::kPushLimit && is_tail()) {
-    uint64_t limit_bytes = DiskAdmission::kNoLimit;
+    PushLimit limit;
     for (CopyStream& stream : streams_) {
-      if (stream.uses_link(link)) stream.set_push_limit(to_underlying(get_header<ChainHeader>(frame).index));
-      limit_bytes = std::min(limit_bytes, stream.get_push_limit());
+      if (stream.uses_link(link)) stream.set_push_limit(PushLimit::decode_message(frame));
+      limit = limit.intersect(stream.get_push_limit());
     }
-    admission_.get_disk_admission().set_downstream_limit(limit_bytes);
+    admission_.get_disk_admission().set_downstream_limit(limit);
     report_push_limit();
   } else if (get_frame_type(frame) == FrameType::kStreamEcho) {
     for (CopyStream& stream : streams_) {
@@ -239,7 +239,7 @@ void Member::handle_successor_frame(Buffer frame) {
       acknowledge_timer_.fire_within(0s);
       break;
     case FrameType::kPushLimit:
-      admission_.get_disk_admission().set_downstream_limit(to_underlying(header.index));
+      admission_.get_disk_admission().set_downstream_limit(PushLimit::decode_message(frame));
       report_push_limit();
       break;
     case FrameType::kRelayedReply:
@@ -367,6 +367,7 @@ void Member::apply_entries(LogIndex index) {
       acknowledge_timer_.fire_within(0s);  // The gateway's reply waits for it.
     }
   });
+  if (log_->get_replay_log() != nullptr && server_.exceeds_replay_log_budget()) log_->set_replay_log(nullptr);
 }
 
 void Member::send_acknowledgement() {
@@ -377,8 +378,8 @@ void Member::send_acknowledgement() {
 
 void Member::report_push_limit() {
   if (is_head() || !predecessor_->is_open()) return;
-  if (const std::optional<uint64_t> limit_bytes = admission_.get_disk_admission().take_report())
-    predecessor_->send_frame(messages_.build_message(FrameType::kPushLimit, LogIndex{*limit_bytes}));
+  Buffer report = limit_reporter_.build_report(messages_, admission_.get_disk_admission().get_limit());
+  if (!report.empty()) predecessor_->send_frame(std::move(report));
 }
 
 }  // namespace chainps

@@ -84,6 +84,7 @@ class Member final : public Role {
   std::shared_ptr<Link> predecessor_;
   std::shared_ptr<Link> successor_;
   ReplyPath replies_;
+  PushLimitReporter limit_reporter_;
   RelayCache relay_cache_;
   RelayCacheMirror successor_cache_;
   Admission admission_;

@@ -13,8 +13,9 @@ constexpr uint32_t kCacheExpiryTicks = 10;
 
 }  // namespace
 
-void RelayCache::add_request(const Buffer& request) {
-  if (request.size() < limits_.min_cached_request_bytes || byte_count_ > limits_.retained_bytes) return;
+void RelayCache::add_request(const Buffer& request, size_t max_bytes) {
+  if (request.size() < limits_.min_cached_request_bytes || byte_count_ > std::min(max_bytes, limits_.retained_bytes))
+    return;
   auto& header = get_header<RequestHeader>(request);
   if (header.get_push_start_time()) return;  // The number would replace it.
   header.frame.type = FrameType::kCachedRequest;

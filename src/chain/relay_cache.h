@@ -23,8 +23,8 @@ class RelayCache {
  public:
   explicit RelayCache(const ServerLimits& limits) : limits_(limits) {}
 
-  /// Keeps `request` and turns it into a kCachedRequest, unless it is small or the cache is full.
-  void add_request(const Buffer& request);
+  /// Keeps `request` and turns it into a kCachedRequest, unless it is small or the cache exceeds `max_bytes`.
+  void add_request(const Buffer& request, size_t max_bytes = SIZE_MAX);
   /// Returns the entry that a kCachedEntry `message` stands for, or an empty buffer if it only releases requests.
   Buffer take_entry(const Buffer& message);
   void clear();

@@ -79,10 +79,8 @@ bool Replica::is_replay_log_useful(const RangeLog& log) const {
            former_member.eviction_epoch >= replay_log->get_first_epoch();
   };
   if (std::ranges::none_of(config_.former_members, may_return)) return false;
-  const size_t free_bytes_per_thread =
-      server_.memory.get_usage().get_free_bytes() / server_.map.find_server(server_.id)->info.thread_count;
   return replay_log->get_byte_count() <= log.get_state().tables.get_state_bytes() &&
-         server_.replay_log_bytes <= std::min(server_.limits.replay_log_bytes, free_bytes_per_thread);
+         !server_.exceeds_replay_log_budget();
 }
 
 void Replica::end_arc() {

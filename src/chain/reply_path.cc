@@ -8,6 +8,7 @@ namespace chainps {
 ReplyPath::ReplyPath(const ServerContext& server, const RangeConfig& config, Link* predecessor, Link* successor)
     : server_(server),
       messages_{config.id, config.epoch},
+      arc_(config.arc),
       predecessor_(predecessor),
       successor_(successor),
       local_exit_{static_cast<uint32_t>(std::ranges::find(config.members, server.id) - config.members.begin()),
@@ -26,13 +27,13 @@ Link* ReplyPath::find_link_toward(const GatewayAddress& exit) const {
 }
 
 bool ReplyPath::is_congested(const Link& link) const {
-  return link.get_queued_bytes() > server_.limits.client_queue_bytes;
+  return link.get_queued_bytes() > server_.account.get_relay_budget();
 }
 
 bool ReplyPath::is_congested(const RequestHeader& request) const {
   const GatewayAddress exit = find_exit(request);
   if (const Link* link = find_link_toward(exit)) return is_congested(*link);
-  return exit == local_exit_ && server_.clients.is_congested(request.client);
+  return server_.gateway.is_congested(exit.thread_index, request.client);
 }
 
 bool ReplyPath::is_responder(const RequestHeader& request) const {
@@ -86,10 +87,7 @@ void ReplyPath::route_reply(const GatewayAddress& exit, const Buffer& reply) con
   Link* link = find_link_toward(exit);
   if (link == nullptr) return server_.gateway.send_reply(exit.thread_index, reply);
   record_probe("reply_sent_along_chain");
-  // Upstream, small replies need no limit: acknowledgements queue behind them, so the head stops admitting requests.
-  if (link == successor_ &&
-      link->get_queued_bytes() > server_.limits.retained_bytes + server_.limits.client_queue_bytes)
-    return;
+  // Invariant: no reply is dropped. One without rows needs no limit, because a client has few requests pending.
   const Buffer frame = is_read_reply(reply) && is_congested(*link) ? make_retry_reply(reply) : reply;
   link->send_frame(messages_.build_message(FrameType::kRelayedReply, std::bit_cast<LogIndex>(exit), frame.get_bytes()));
 }

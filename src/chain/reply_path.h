@@ -11,6 +11,7 @@ class ReplyPath {
   /// The links are null at the ends of the chain, and outlive this object.
   ReplyPath(const ServerContext& server, const RangeConfig& config, Link* predecessor, Link* successor);
 
+  [[nodiscard]] const Arc& get_arc() const { return arc_; }
   /// Whether this member answers `request` when it applies it.
   [[nodiscard]] bool is_responder(const RequestHeader& request) const;
 
@@ -38,6 +39,7 @@ class ReplyPath {
 
   const ServerContext& server_;
   ChainMessageBuilder messages_;
+  Arc arc_;
   Link* predecessor_;
   Link* successor_;
   GatewayAddress local_exit_;

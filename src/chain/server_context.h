@@ -5,7 +5,7 @@
 #include "chain/client_registry.h"
 #include "chain/gateway.h"
 #include "chain/link_set.h"
-#include "chain/server_limits.h"
+#include "chain/memory_account.h"
 #include "disk/replica_writer.h"
 #include "range/range_log.h"
 #include "wire/registry.h"
@@ -46,6 +46,7 @@ struct ServerContext {
   const ClusterMap& map;
   Transport& transport;
   MemorySource& memory;
+  const MemoryAccount& account;
   LinkSet& links;
   ClientRegistry& clients;
   Gateway& gateway;
@@ -72,6 +73,9 @@ struct ServerContext {
                    .compaction_slack_bytes = limits.compaction_slack_bytes};
 
   [[nodiscard]] bool is_durable() const { return map.durability == Durability::kDisk; }
+  [[nodiscard]] bool exceeds_replay_log_budget() const {
+    return replay_log_bytes > account.get_replay_log_budget(joiner_log_bytes);
+  }
   /// Whether the stored map may rely on synced files. Their removal is not durable, so they may outlast a crash.
   [[nodiscard]] bool is_stored_map_synced() const {
     return stored_map_version != kNoMapVersion && stored_map_version <= synced_map_version;

@@ -8,19 +8,19 @@
 
 namespace chainps {
 
-/// The byte limits and delays of one server thread. Tests shrink them to reach rare branches.
+/// The byte limits and delays of one server thread. Tests shrink them to reach rare branches. The bound on a server's
+/// memory comes from its MemoryAccount, whose budgets these limits can only lower.
 struct ServerLimits {
-  /// Per range: entries that await the tail's acknowledgement, or requests that await SYNC. Beyond it, RETRY.
+  /// Per range and RequestClass: the entries that await the tail's acknowledgement. More would only add latency.
   size_t retained_bytes = 64 * kMiB;
-  /// Per range: beyond it, only a worker's oldest pending push is admitted.
-  size_t staged_bytes = 256 * kMiB;
-  /// Per server: caps its StagingBudget. A few pushes keep it busy, and more would only take memory.
+  /// Per server: caps the spare memory that the MemoryAccount divides.
+  size_t max_spare_bytes = SIZE_MAX;
+  /// Per server: caps the share of large pushes. A few keep it busy, and more would only take memory.
   size_t max_staging_budget_bytes = 1 * kGiB;
   /// Per range: caps the limit that DiskAdmission derives from the free disk space.
   size_t pending_push_bytes = SIZE_MAX;
-  /// Per thread: beyond it, joiner logs spill to the data directory.
-  size_t joiner_log_bytes = 2 * kGiB;
-  /// Per thread: beyond it, replay logs are dropped, and their former members need a copy.
+  /// Per thread: these cap the budgets of the two kinds of log.
+  size_t joiner_log_bytes = SIZE_MAX;
   size_t replay_log_bytes = 512 * kMiB;
   /// How long after an eviction the rows are not copied, because the former member may return. A range with a sole
   /// member waits a quarter of it.

@@ -1,6 +1,7 @@
 #include "chain/sibling_threads.h"
 
 #include "base/test_hooks.h"
+#include "wire/request.h"
 
 namespace chainps {
 
@@ -11,15 +12,29 @@ SiblingThreads::SiblingThreads(Transport& transport, uint32_t thread_count, size
       post_batch_(std::move(post_batch)),
       timer_(transport, [this] { post_batches(); }) {}
 
+bool SiblingThreads::is_congested(uint32_t thread_index) const {
+  if (thread_index >= queues_.size()) return true;
+  const Queue& queue = queues_[thread_index];
+  return queue.unposted_bytes + queue.posted_bytes->load(std::memory_order_relaxed) > queue_limit_bytes_;
+}
+
 bool SiblingThreads::try_send_frame(uint32_t thread_index, const Buffer& frame) {
-  if (thread_index >= queues_.size()) return false;
-  Queue& queue = queues_[thread_index];
-  if (queue.unposted_bytes + queue.posted_bytes->load(std::memory_order_relaxed) > queue_limit_bytes_) return false;
+  if (is_congested(thread_index)) return false;
+  queue_frame(queues_[thread_index], frame);
+  return true;
+}
+
+void SiblingThreads::send_reply(uint32_t thread_index, const Buffer& reply) {
+  if (thread_index >= queues_.size()) return;
+  const bool is_refused = is_read_reply(reply) && is_congested(thread_index);
+  queue_frame(queues_[thread_index], is_refused ? make_retry_reply(reply) : reply);
+}
+
+void SiblingThreads::queue_frame(Queue& queue, const Buffer& frame) {
   record_probe("frame_to_sibling_thread");
   queue.unposted_bytes += frame.size();
   queue.unposted_frames.push_back(frame);
   timer_.fire_within(0s);
-  return true;
 }
 
 void SiblingThreads::broadcast_event(const ClientEvent& event) {

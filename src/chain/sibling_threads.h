@@ -43,6 +43,11 @@ class SiblingThreads {
 
   /// Returns false if the thread does not exist, or has more than `queue_limit_bytes` from this one to handle.
   bool try_send_frame(uint32_t thread_index, const Buffer& frame);
+  /// Invariant: no reply is dropped, because its client would wait for a timeout. One with rows becomes a RETRY if the
+  /// queue is full.
+  void send_reply(uint32_t thread_index, const Buffer& reply);
+  [[nodiscard]] bool is_congested(uint32_t thread_index) const;
+  void set_queue_limit(size_t byte_count) { queue_limit_bytes_ = byte_count; }
   /// Sends `event` to every thread but its own. No limit applies, because a lost event would never be repeated.
   void broadcast_event(const ClientEvent& event);
 
@@ -54,6 +59,7 @@ class SiblingThreads {
     std::shared_ptr<std::atomic<size_t>> posted_bytes = std::make_shared<std::atomic<size_t>>();
   };
 
+  void queue_frame(Queue& queue, const Buffer& frame);
   void post_batches();
 
   std::vector<Queue> queues_;

@@ -232,9 +232,11 @@ std::vector<WorkerId> ReplicaSet::probe_owners() {
   for (const auto& [id, replica] : replicas_) {
     const Member* head = replica->get_head();
     if (head == nullptr || !head->are_commits_awaited() || is_bug_seeded("no_owner_probe")) continue;
-    if (const auto worker = head->get_disk_admission().find_blocking_worker()) workers.push_back(*worker);
-    // Paused workers in the queue are found together, and not each once its push is staged.
-    std::ranges::copy(head->get_disk_admission().list_waiting_sessions(), std::back_inserter(sessions));
+    for (const PushQueue* queue : head->get_disk_admission().get_queues()) {
+      if (const auto worker = queue->find_blocking_worker()) workers.push_back(*worker);
+      // Paused workers in the queue are found together, and not each once its push is staged.
+      queue->add_waiting_sessions(sessions);
+    }
     const std::vector<SessionRecord> staging_records = head->get_log()->get_state().sessions.list_staging_records();
     std::ranges::copy(staging_records, std::back_inserter(sessions));
     if (!std::ranges::all_of(staging_records, is_owner_connected) && !is_bug_seeded("no_gateway_probe"))

@@ -43,6 +43,7 @@ ServerNode::ServerNode(Transport& transport, MemorySource& memory, FileSystem& f
       directory_(file_system_, options_.data_directory, transport, map_, options_.info.id),
       configuration_file_(directory_, options_.thread_index, std::bind_front(&ServerNode::handle_stored_map, this)),
       cluster_marker_(file_system, options_.data_directory),
+      account_(memory, options_.limits, options_.info.thread_count),
       links_(transport, *this, options_.info.id, options_.thread_index),
       siblings_(transport, options_.info.thread_count, options_.limits.retained_bytes, options_.post_batch),
       clients_(transport, siblings_, options_.thread_index, options_.limits.client_queue_bytes),
@@ -52,8 +53,9 @@ ServerNode::ServerNode(Transport& transport, MemorySource& memory, FileSystem& f
                 std::bind_front(&ServerNode::handle_manager_frame, this)),
       tick_timer_(transport, [this] { handle_tick(); }),
       last_tick_time_(transport.get_time()),
-      context_{options_.info.id, options_.thread_index, options_.limits, map_, transport, memory, links_, clients_,
-               gateway_,         tick_timer_,           directory_} {
+      context_{
+          options_.info.id, options_.thread_index, options_.limits, map_, transport, memory, account_, links_, clients_,
+          gateway_,         tick_timer_,           directory_} {
   tick_timer_.fire_within(0s);
 }
 
@@ -295,6 +297,7 @@ void ServerNode::adopt_other_map() {
   history_guard_.record_adopted_map();
   // The map precedes this thread's messages of the new epochs on every link, so no neighbour has to buffer them.
   links_.broadcast_frame(frame);
+  account_.adopt_map(map_, options_.info.id);
   replicas_.adopt_map(previous_map);
   gateway_.adopt_map(map_, options_.info);
   file_survey_.adopt_map();
@@ -341,6 +344,9 @@ void ServerNode::handle_tick() {
   if (links_.has_newly_silent_link()) tick_timer_.fire_within(kSilenceReportInterval);
   load_meter_.handle_tick(transport_);
   file_system_.handle_tick();
+  account_.update_budgets();
+  siblings_.set_queue_limit(account_.get_sibling_budget());
+  clients_.set_total_queue_limit(account_.get_reply_budget());
   replicas_.handle_tick();
   gateway_.handle_tick();
   peer_survey_.handle_tick();

@@ -67,6 +67,8 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   [[nodiscard]] const ReplicaSet& get_replicas() const { return replicas_; }
+  /// The memory of the thread's joiner logs and replay logs.
+  [[nodiscard]] size_t get_log_bytes() const { return context_.joiner_log_bytes + context_.replay_log_bytes; }
   [[nodiscard]] const ClientRegistry& get_clients() const { return clients_; }
   [[nodiscard]] const LatencyHistogram& get_loop_delays() const { return loop_monitor_.get_delays(); }
   [[nodiscard]] const LatencyHistogram& get_disk_latencies() const { return file_system_.get_latencies(); }
@@ -113,6 +115,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   DataDirectory directory_;
   ConfigurationFile configuration_file_;
   ClusterMarker cluster_marker_;
+  MemoryAccount account_;
   LinkSet links_;
   SiblingThreads siblings_;
   ClientRegistry clients_;

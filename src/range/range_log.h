@@ -61,7 +61,10 @@ class RangeLog {
   [[nodiscard]] const RangeState& get_state() const { return state_; }
   [[nodiscard]] LogIndex get_applied_index() const { return applied_index_; }
   [[nodiscard]] LogIndex get_last_index() const { return applied_index_ + retained_.size(); }
-  [[nodiscard]] size_t get_retained_bytes() const { return retained_bytes_; }
+  [[nodiscard]] size_t get_retained_bytes() const { return retained_bytes_.get_total_bytes(); }
+  [[nodiscard]] size_t get_retained_bytes(RequestClass request_class) const {
+    return retained_bytes_.get_bytes(request_class);
+  }
   [[nodiscard]] const Buffer& get_entry(LogIndex index) const { return retained_[index - applied_index_ - 1].frame; }
 
   /// Returns the retained entry at `index` as a frame to send in `epoch`.
@@ -77,7 +80,7 @@ class RangeLog {
   /// a repeat, or follows a gap that the next SYNC fills.
   bool try_append(Buffer entry) {
     if (get_header<RequestHeader>(entry).index != get_last_index() + 1) return false;
-    retained_bytes_ += entry.size();
+    retained_bytes_.add_request(entry);
     retained_.push_back(retain_entry(std::move(entry)));
     if (persistence_) persistence_->append_entry(retained_.back().frame);
     if (background_writer_ != nullptr) background_writer_->append_entry(retained_.back().frame);
@@ -90,7 +93,7 @@ class RangeLog {
     while (applied_index_ < index && !retained_.empty()) {
       auto [entry, reservation] = std::move(retained_.front());
       retained_.pop_front();
-      retained_bytes_ -= entry.size();
+      retained_bytes_.remove_request(entry);
       ++applied_index_;
       if (replay_log_) replay_log_->append_entry(entry);
       if (follower_ != nullptr) follower_->prepare_entry(entry);
@@ -107,14 +110,15 @@ class RangeLog {
   void replace_entry(Buffer entry) {
     const LogIndex index = get_header<RequestHeader>(entry).index;
     if (index <= applied_index_ || index > get_last_index()) return;
-    retained_bytes_ += entry.size() - get_entry(index).size();
+    retained_bytes_.remove_request(get_entry(index));
+    retained_bytes_.add_request(entry);
     retained_[index - applied_index_ - 1] = retain_entry(std::move(entry));
   }
 
   /// Only outside a chain.
   void discard_retained_entries() {
     retained_.clear();
-    retained_bytes_ = 0;
+    retained_bytes_ = {};
   }
 
  private:
@@ -131,7 +135,7 @@ class RangeLog {
   RangeState state_;
   LogIndex applied_index_;
   std::deque<RetainedEntry> retained_;
-  size_t retained_bytes_ = 0;
+  RequestBytes retained_bytes_;
   LogFollower* follower_ = nullptr;
   std::unique_ptr<LogPersistence> persistence_;
   LogPersistence* background_writer_ = nullptr;

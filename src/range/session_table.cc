@@ -66,7 +66,7 @@ void SessionTable::prefetch_session(WorkerId worker) const {
 
 void SessionTable::insert_fragment(Session& session, Buffer fragment, RowReservation reservation) {
   const auto& header = get_header<RequestHeader>(fragment);
-  staged_bytes_ += fragment.size();
+  staged_bytes_.add_request(fragment);
   session.staged.insert(
       std::ranges::upper_bound(session.staged, header.sequence, {}, &StagedFragment::sequence),
       StagedFragment{header.sequence, std::move(fragment), header.fragment_index, 0, std::move(reservation)});
@@ -88,7 +88,7 @@ bool SessionTable::advance_commit(WorkerId worker, const Commit& commit, size_t 
     if (fragment->fragment_index > 0 && ++extra_fragment_count > max_extra_fragment_count) break;
     tables_.apply_fragment(filter_.select_rows(fragment->frame));
     fragment->reservation.release_rows(/*are_created=*/true);
-    staged_bytes_ -= fragment->frame.size();
+    staged_bytes_.remove_request(fragment->frame);
   }
   const bool is_complete = fragment == end;
   if (!is_complete) record_probe("commit_spans_entries");
@@ -219,7 +219,7 @@ Outcome SessionTable::resolve_session(const RequestHeader& request) {
   for (const StagedFragment& fragment : session->staged) {
     record_probe("aborted_fragment");
     if (is_bug_seeded("partial_resolve")) tables_.apply_fragment(fragment.frame);
-    staged_bytes_ -= fragment.frame.size();
+    staged_bytes_.remove_request(fragment.frame);
   }
   session->staged.clear();
   session->record.is_open = true;
@@ -296,7 +296,7 @@ LogIndex SessionTable::find_oldest_staged_index(const Arc& arc) const {
 
 std::vector<SessionRecord> SessionTable::sweep_fragments() {
   std::vector<SessionRecord> waiting;
-  if (staged_bytes_ == 0) return waiting;
+  if (get_staged_bytes() == 0) return waiting;
   for (auto& [worker, session] : sessions_) {
     bool is_waiting = false;
     for (StagedFragment& fragment : session.staged) {

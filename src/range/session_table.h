@@ -97,7 +97,10 @@ class SessionTable {
   /// No record is created for an anonymous worker whose owner number is at most this.
   [[nodiscard]] OwnerNumber get_owner_floor() const { return owner_floor_; }
   [[nodiscard]] const DeletedSessionBounds& get_deleted_bounds() const { return deleted_bounds_; }
-  [[nodiscard]] size_t get_staged_bytes() const { return staged_bytes_; }
+  [[nodiscard]] size_t get_staged_bytes() const { return staged_bytes_.get_total_bytes(); }
+  [[nodiscard]] size_t get_staged_bytes(RequestClass request_class) const {
+    return staged_bytes_.get_bytes(request_class);
+  }
 
   void restore_records(const std::vector<SessionRecord>& records, OwnerNumber owner_floor,
                        const DeletedSessionBounds& deleted_bounds);
@@ -135,7 +138,7 @@ class SessionTable {
   boost::unordered_flat_map<WorkerId, Session> sessions_;
   OwnerNumber owner_floor_ = 0;
   DeletedSessionBounds deleted_bounds_;
-  size_t staged_bytes_ = 0;
+  RequestBytes staged_bytes_;
   FragmentFilter filter_;
 };
 

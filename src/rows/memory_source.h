@@ -52,6 +52,11 @@ class MemorySource {
   }
 
   [[nodiscard]] virtual size_t get_allocated_bytes() const = 0;
+  /// The memory that the rows take from the system, or are about to: it includes gaps and prefaulted pages.
+  [[nodiscard]] virtual size_t get_footprint_bytes() const { return get_allocated_bytes(); }
+  // These two are measured for the whole server. A source that shares its process with other servers returns 0.
+  [[nodiscard]] virtual size_t get_log_bytes() const { return 0; }
+  [[nodiscard]] virtual size_t get_buffer_bytes() const { return 0; }
   /// The configured limit. get_usage() has the one that applies.
   [[nodiscard]] virtual size_t get_limit_bytes() const = 0;
 

@@ -122,6 +122,14 @@ void PagePool::set_prefault_hint(size_t total_bytes) {
   work_available_.notify_one();
 }
 
+size_t PagePool::get_footprint_bytes() const {
+  const size_t allocated_bytes = allocated_bytes_;
+  const size_t reserve_bytes = get_reserve_bytes(allocated_bytes) + kHysteresisPages * kHugePageBytes;
+  // `resident_bytes_` includes the gaps that were returned, as all beyond this size are.
+  const size_t max_bytes = std::max(limit_bytes_, allocated_bytes) + limit_bytes_ / kMaxGapDivisor + reserve_bytes;
+  return std::max<size_t>(hint_bytes_, std::min(subtract_saturating(resident_bytes_, log_bytes_), max_bytes));
+}
+
 size_t PagePool::get_target_free_page_count() const {
   const size_t reserve_bytes = get_reserve_bytes(allocated_bytes_ + log_bytes_);
   // The gaps in partly used pages count toward the hint, or prefaulting could take the pool past its limit.

@@ -7,6 +7,7 @@
 #include <span>
 #include <thread>
 
+#include "base/buffer.h"
 #include "rows/memory_source.h"
 #include "server/extent_set.h"
 
@@ -32,6 +33,9 @@ class PagePool final : public MemorySource {
   void deallocate_blocks(std::span<const std::span<std::byte>> blocks) override;
   std::shared_ptr<std::byte[]> allocate_log_segment(size_t byte_count) override;
   [[nodiscard]] size_t get_allocated_bytes() const override { return allocated_bytes_; }
+  [[nodiscard]] size_t get_footprint_bytes() const override;
+  [[nodiscard]] size_t get_log_bytes() const override { return log_bytes_; }
+  [[nodiscard]] size_t get_buffer_bytes() const override { return Buffer::get_referenced_bytes(); }
   [[nodiscard]] size_t get_limit_bytes() const override { return limit_bytes_; }
   void set_prefault_hint(size_t total_bytes) override;
 
@@ -65,13 +69,13 @@ class PagePool final : public MemorySource {
   std::atomic<size_t> allocated_bytes_ = 0;
   std::atomic<size_t> log_bytes_ = 0;
   std::atomic<size_t> resident_bytes_ = 0;
+  std::atomic<size_t> hint_bytes_ = 0;
 
   std::mutex mutex_;
   std::condition_variable work_available_;
-  ExtentSet free_;            // Resident and ready for allocation.
-  ExtentSet unbacked_;        // Whole pages without physical memory.
-  std::deque<Extent> freed_;  // Deallocated, but not yet in free_.
-  size_t hint_bytes_ = 0;
+  ExtentSet free_;                      // Resident and ready for allocation.
+  ExtentSet unbacked_;                  // Whole pages without physical memory.
+  std::deque<Extent> freed_;            // Deallocated, but not yet in free_.
   size_t recently_freed_bytes_ = 0;     // Since the last sweep of the gaps began. It bounds those that are resident.
   std::optional<size_t> sweep_offset_;  // Set during a sweep.
   size_t base_page_end_ = 0;            // The pages below it have had gaps released.

@@ -14,13 +14,6 @@ namespace {
 constexpr Duration kClientHeartbeatInterval = kOwnerSilenceTimeout / 5;
 constexpr Backoff kPreemptionBackoff{1ms, 20ms};
 constexpr Duration kLostRangeRetryDelay = 1s;
-/// The fragments of a push in flight, over all ranges and at least for each. More would only wait in the heads' memory,
-/// and delay the commits and heartbeats behind them. No range waits for another: see DiskAdmission.
-constexpr size_t kClusterFragmentWindow = 128;
-constexpr size_t kMinRangeFragmentWindow = 2;
-/// The windows of dozens of pushes must fit a head's queue. It refuses the excess, whose retries would take the
-/// bandwidth of the push that has its turn.
-constexpr size_t kMaxRangeFragmentWindow = 8;
 constexpr uint64_t kPlaceholderTag = UINT32_MAX;
 
 bool have_equal_arcs(const Buffer& first, const Buffer& second) {
@@ -73,6 +66,7 @@ void PushPipeline::stop(const Status& reason) {
   recovery_.cancel_requests();
   guard_verifier_.reset();
   barrier_.reset();
+  partly_sent_push_ = nullptr;
   while (!pushes_.empty()) {
     pushes_.front().outcome = stop_reason_;
     complete_first_push();
@@ -100,8 +94,9 @@ void PushPipeline::handle_stage_reply(Push& push, const Reply& reply) {
     send_fragment(push, build_push(*router_.get_routes().get_range_index(), {}).front(), kPlaceholderTag);
   }
   if (reply.status.is_ok() && push.observer) push.observer(reply);
-  send_next_fragment(push, reply.tag);
-  if (!push.has_pending_requests()) advance_window();
+  const bool was_blocked = partly_sent_push_ != nullptr;
+  if (was_blocked) resume_last_push();
+  if (!push.has_pending_requests() || (was_blocked && partly_sent_push_ == nullptr)) advance_window();
 }
 
 void PushPipeline::advance_window() {
@@ -111,7 +106,7 @@ void PushPipeline::advance_window() {
     if (stops_at_failed_push_) cancel_pushes_after_failure();
     Push& push = pushes_.front();
     if (!push.fragments.empty()) {
-      if (push.sequence == 0 || push.has_pending_requests()) break;
+      if (push.sequence == 0 || push.has_pending_requests() || &push == partly_sent_push_) break;
       if (push.order_phase != OrderPhase::kCommitted) commit_push(push);
       if (push.order_phase == OrderPhase::kAfterBarrier) request_application(push);
       if (push.has_pending_requests()) break;
@@ -186,7 +181,7 @@ void PushPipeline::handle_guard_verification(const Status& status) {
 }
 
 bool PushPipeline::can_send_next_push() const {
-  if (!is_active() || sent_count_ == pushes_.size()) return false;
+  if (!is_active() || sent_count_ == pushes_.size() || partly_sent_push_ != nullptr) return false;
   // The last step is known only once all earlier pushes have their outcomes.
   if (const Push& push = pushes_[sent_count_]; push.keeps_last_step && !push.fragments.empty() && sent_count_ > 0)
     return false;
@@ -210,24 +205,40 @@ void PushPipeline::send_push(Push& push) {
   // Only a head that receives a fragment directly can merge it.
   std::optional<Router::Batch> batch;
   if (atomicity_ == Atomicity::kPush) batch.emplace(router_);
-  const size_t window = std::clamp(kClusterFragmentWindow / router_.get_routes().get_map().ranges.size(),
-                                   kMinRangeFragmentWindow, kMaxRangeFragmentWindow);
-  push.is_fragment_sent.assign(push.fragments.size(), false);
-  push.fragment_window = window;
+  if (!std::exchange(push.was_sent, true)) assign_start_time(push);
+  push.unsent_indexes.clear();
   for (size_t index = 0; index < push.fragments.size(); ++index) {
-    if (index >= window && have_equal_arcs(push.fragments[index - window], push.fragments[index])) continue;
-    push.is_fragment_sent[index] = true;
-    send_fragment(push, push.fragments[index], index);
+    if (index == 0 || !have_equal_arcs(push.fragments[index - 1], push.fragments[index]))
+      send_range_fragments(push, index);
   }
+  if (!push.unsent_indexes.empty()) partly_sent_push_ = &push;
   heartbeat_timer_.fire_within(router_.get_routes().get_budget().scale_interval(kClientHeartbeatInterval));
 }
 
-// A fragment's tag is its index. After a split it has several replies, and only the first counts here.
-void PushPipeline::send_next_fragment(Push& push, size_t index) {
-  const size_t next_index = index + push.fragment_window;
-  if (next_index >= push.fragments.size() || push.is_fragment_sent[next_index]) return;
-  push.is_fragment_sent[next_index] = true;
-  send_fragment(push, push.fragments[next_index], next_index);
+// A start time costs a fragment its commit and its entry in the relay caches, so only those that may wait have one.
+// Invariant: all fragments of a push have the same start time or none, because all heads must order it alike.
+void PushPipeline::assign_start_time(Push& push) {
+  if (atomicity_ != Atomicity::kPush) return;
+  if (std::ranges::any_of(push.fragments, is_large_fragment)) router_.record_queued_fragment();
+  if (!router_.are_fragments_queued()) return;
+  // Even if the clock steps back, no push precedes one whose commit it needs.
+  push.start_time = last_start_time_ = std::max(last_start_time_, router_.get_push_time());
+}
+
+// A fragment's tag is its index.
+void PushPipeline::send_range_fragments(Push& push, size_t index) {
+  const std::vector<Buffer>& fragments = push.fragments;
+  for (const Buffer& first = fragments[index]; index < fragments.size() && have_equal_arcs(first, fragments[index]);
+       ++index) {
+    if (!router_.can_send_fragment(fragments[index])) return push.unsent_indexes.push_back(index);
+    send_fragment(push, fragments[index], index);
+  }
+}
+
+void PushPipeline::resume_last_push() {
+  Push& push = *partly_sent_push_;
+  for (const size_t index : std::exchange(push.unsent_indexes, {})) send_range_fragments(push, index);
+  if (push.unsent_indexes.empty()) partly_sent_push_ = nullptr;
 }
 
 void PushPipeline::send_fragment(Push& push, const Buffer& fragment, uint64_t tag) {
@@ -236,11 +247,7 @@ void PushPipeline::send_fragment(Push& push, const Buffer& fragment, uint64_t ta
   header.ballot = recovery_.get_ballot();
   header.sequence = push.sequence;
   header.step = push.step;
-  if (atomicity_ == Atomicity::kPush && is_large_fragment(fragment)) {
-    // Even if the clock steps back, no push precedes one whose commit it needs.
-    if (!push.start_time) push.start_time = last_start_time_ = std::max(last_start_time_, router_.get_push_time());
-    header.set_push_start_time(*push.start_time);
-  }
+  if (push.start_time) header.set_push_start_time(*push.start_time);
   push.send_request(fragment, tag);
 }
 
@@ -248,7 +255,7 @@ void PushPipeline::commit_push(const Push& push) {
   // A commit applies every staged fragment up to it, so a push commits only after its predecessor, and only once all
   // its own fragments are staged.
   CHAINPS_CHECK(push.sequence == router_.get_commit().sequence + 1 && !push.has_pending_requests());
-  CHAINPS_CHECK(std::ranges::all_of(push.is_fragment_sent, std::identity()));
+  CHAINPS_CHECK(push.unsent_indexes.empty());
   router_.set_commit({push.sequence, push.step});
   if (atomicity_ == Atomicity::kRange) return;
   for (const Buffer& fragment : push.fragments) commit_sender_.require_commit(get_header<RequestHeader>(fragment));
@@ -281,6 +288,7 @@ void PushPipeline::complete_first_push() {
 
 void PushPipeline::start_recovery() {
   for (Push& push : pushes_) push.cancel_requests();
+  partly_sent_push_ = nullptr;
   guard_verifier_.reset();
   recovery_.start_attempt();
 }

@@ -18,6 +18,9 @@ namespace chainps {
 /// are only staged, so it is sent after a barrier on its ranges, and completes once those have applied it. The barrier
 /// precedes the staging, because a recovery may commit a staged push at any time. No later push is sent meanwhile, so
 /// no staged fragment waits for a barrier, and barriers cannot wait for each other.
+///
+/// Invariant: a push is sent only once all fragments of the earlier ones are. Each range's SendWindow therefore serves
+/// the oldest push first, and no push waits for the window that a later one holds.
 class PushPipeline {
  public:
   using ReplyObserver = std::function<void(const Reply&)>;
@@ -52,8 +55,7 @@ class PushPipeline {
 
     PushPipeline& pipeline;
     std::vector<Buffer> fragments;       // Empty if the entry only waits for its turn to report `outcome`.
-    std::vector<bool> is_fragment_sent;  // Under the current ballot.
-    size_t fragment_window = 0;          // The fragments that each range has in flight.
+    std::vector<size_t> unsent_indexes;  // The next fragment of each range whose window is full.
     std::optional<BulkTransfer> bulk_transfer;
     OrderPhase order_phase = OrderPhase::kUnordered;
     uint64_t step;
@@ -64,8 +66,9 @@ class PushPipeline {
     ScaledParts scaled_parts;
     uint64_t sequence = 0;               // 0 until the push is sent under the current ballot.
     Status outcome;                      // While there are fragments, a refusal that recovery may still overrule.
-    std::optional<Duration> start_time;  // Set when its first large fragment is sent. A recovery keeps it.
-    bool is_sent_alone = false;          // No other push is in flight with it.
+    std::optional<Duration> start_time;  // Decided when it is first sent. A recovery keeps it.
+    bool was_sent = false;
+    bool is_sent_alone = false;  // No other push is in flight with it.
   };
 
   void handle_stage_reply(Push& push, const Reply& reply);
@@ -80,8 +83,11 @@ class PushPipeline {
   bool apply_guard(Push& push);
   void handle_guard_verification(const Status& status);
   void send_push(Push& push);
-  /// Sends the fragment that takes the turn of the one at `index`.
-  void send_next_fragment(Push& push, size_t index);
+  void assign_start_time(Push& push);
+  /// Sends the fragments of one range from `index` on, and records the first for which its window has no space.
+  void send_range_fragments(Push& push, size_t index);
+  /// Sends what the windows permit of the only push that may have unsent fragments.
+  void resume_last_push();
   void send_fragment(Push& push, const Buffer& fragment, uint64_t tag);
   void commit_push(const Push& push);
   /// Asks the ranges of the committed `push` to apply it now.
@@ -102,6 +108,7 @@ class PushPipeline {
   std::optional<BarrierCall> barrier_;  // Set while it runs.
   std::deque<Push> pushes_;
   size_t sent_count_ = 0;  // The length of the prefix of pushes_ that needs no sending under the current ballot.
+  Push* partly_sent_push_ = nullptr;
   uint64_t last_sequence_ = 0;
   uint64_t heartbeat_sequence_ = 0;  // The value of last_sequence_ one heartbeat interval ago.
   Duration last_start_time_{};

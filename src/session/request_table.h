@@ -27,11 +27,13 @@ struct PendingRequest {
   RequestState state = RequestState::kBatched;
   bool was_sent = false;
   bool has_probed = false;  // The members were probed since the last transmission.
+  bool is_queued = false;   // Its head has reported that the last transmission waits.
   uint32_t range_index = 0;
   Epoch epoch{};
   uint32_t refusal_count = 0;  // Both counts restart with each epoch.
   uint32_t timeout_count = 0;
   size_t value_bytes = 0;              // That the reply to a kPull must have.
+  size_t window_bytes = 0;             // That a kStage takes of its range's SendWindow.
   LogIndex minimum_index{};            // The highest index seen from the range when the request was issued.
   uint64_t commit_sequence = 0;        // Every transmission carried at least this commit.
   TimePoint send_time;                 // Of the latest transmission.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "session/range_index.h"
+#include "session/send_window.h"
 #include "wire/control_messages.h"
 #include "wire/retry_budget.h"
 #include "wire/transport.h"
@@ -23,6 +24,7 @@ struct RangeProgress {
   uint64_t confirmed_commit = 0;    // Carried by a request that has succeeded.
   uint64_t notified_commit = 0;     // Needs no further CommitNotice.
   TimePoint confirmation_deadline;  // From then on, notified_commit needs a request of its own.
+  SendWindow window;
 };
 
 /// A client's cluster map, and its connections to the members of each range. It connects on first use.

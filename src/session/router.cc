@@ -95,6 +95,18 @@ void Router::update_map(const ClusterMap& map) {
   if (map.version <= current.version || !validate_successor_map(current, map).is_ok()) return;
   routes_.adopt_map(map);
   requests_.for_each_request([this](PendingRequest& request) { reroute_request(request); });
+  // A split or a merge moves requests to other ranges.
+  routes_.for_each_range({}, [this](uint32_t range_index) { get_window(range_index).clear_bytes(); });
+  requests_.for_each_request(
+      [this](const PendingRequest& request) { get_window(request.range_index).add_bytes(request.window_bytes); });
+}
+
+void Router::record_queued_fragment() { queueing_deadline_ = transport_.get_time() + 2 * kQueueNoticeInterval; }
+
+bool Router::can_send_fragment(const Buffer& fragment) {
+  const RingPosition position = get_header<RequestHeader>(fragment).arc.first;
+  return get_window(routes_.get_range_index()->find_range_index(position))
+      .has_space(SendWindow::count_bytes(fragment), get_max_window_bytes());
 }
 
 void Router::probe_overdue_members(const RequestGroup& group) {
@@ -142,10 +154,14 @@ void Router::insert_request(PendingRequest request, Duration delay) {
   if (request.operation == Operation::kPull) {
     request.value_bytes = count_reply_bytes(request.frame);
     request.minimum_index = progress.highest_index;
+  } else if (request.operation == Operation::kStage) {
+    request.window_bytes = SendWindow::count_bytes(request.frame);
+    progress.window.add_bytes(request.window_bytes);
   }
   if (carries_commit(request.operation)) {
     request.commit_sequence = commit_.sequence;
-    // A large fragment may wait at the head until the previous push is applied, so it cannot deliver that commit.
+    // A fragment with a start time may wait at the head until the previous push is applied, so it cannot deliver that
+    // commit.
     if (!get_header<RequestHeader>(request.frame).get_push_start_time()) progress.sent_commit = commit_.sequence;
   }
 
@@ -158,6 +174,7 @@ void Router::insert_request(PendingRequest request, Duration delay) {
 }
 
 void Router::erase_request(PendingRequest& request) {
+  get_window(request.range_index).remove_bytes(request.window_bytes);
   requests_.erase_request(request);
   transport_.remove_pending_request();
   if (requests_.is_empty()) timer_.cancel();
@@ -257,7 +274,7 @@ Buffer Router::prepare_transmission(PendingRequest& request, const RouteTable::E
   request.send_time = transport_.get_time();
   // It is fixed now, because a stall also delays the other replies of a group, which raises the smoothed latency.
   request.subscription_time = request.send_time + get_tolerated_latency() + kSubscriptionThreshold;
-  request.has_probed = false;
+  request.has_probed = request.is_queued = false;
   restart_timeout(request);
 
   auto& header = get_header<RequestHeader>(request.frame);
@@ -295,6 +312,12 @@ void Router::restart_timeout(PendingRequest& request) {
   const Backoff timeout{kMinTimeout + budget.get_extra_delay(kTimeoutPacing) + 2 * smoothed_latency_, kMaxTimeout};
   request.deadline = transport_.get_time() + timeout.draw_delay(transport_, request.timeout_count);
   timer_.fire_within(budget.scale_interval(kMaxScanInterval));
+}
+
+void Router::postpone_timeout(PendingRequest& request) {
+  request.is_queued = true;
+  restart_timeout(request);
+  request.deadline += kQueueNoticeInterval;
 }
 
 void Router::handle_deadline(PendingRequest& request) {

@@ -54,8 +54,14 @@ class Router final : private ConnectionHandler {
   [[nodiscard]] WorkerId get_worker() const { return worker_; }
   [[nodiscard]] const Commit& get_commit() const { return commit_; }
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
-  /// The wall clock, advanced to that of other clients. It orders the large pushes: see DiskAdmission.
+  /// The wall clock, advanced to that of other clients. It orders the pushes that wait: see PushQueue.
   [[nodiscard]] Duration get_push_time() const { return transport_.get_wall_time() + push_clock_offset_; }
+
+  /// Whether a fragment has recently waited at a head, or was likely to.
+  [[nodiscard]] bool are_fragments_queued() const { return transport_.get_time() < queueing_deadline_; }
+  void record_queued_fragment();
+  /// Whether the SendWindow of the range at the start of the fragment's arc has space for it.
+  [[nodiscard]] bool can_send_fragment(const Buffer& fragment);
 
   /// Every later transmission of a kStage, kPull or kCommit request carries `commit`.
   void set_commit(const Commit& commit) { commit_ = commit; }
@@ -86,6 +92,10 @@ class Router final : private ConnectionHandler {
   void reroute_request(PendingRequest& request);
   void cancel_requests(const RequestGroup& group);
   void abandon_request(PendingRequest& request);
+  [[nodiscard]] SendWindow& get_window(uint32_t range_index) { return routes_.get_route(range_index).progress.window; }
+  [[nodiscard]] size_t get_max_window_bytes() const {
+    return SendWindow::compute_max_bytes(routes_.get_map().ranges.size());
+  }
   [[nodiscard]] bool are_servers_shared() const { return reported_client_count_ >= shared_client_count_; }
   void transmit_batch();
   /// `requests` are of one range group. Returns false if they should be sent singly.
@@ -96,6 +106,8 @@ class Router final : private ConnectionHandler {
   void delay_request(PendingRequest& request, Duration delay);
   void schedule_retry(PendingRequest& request, Duration min_delay = {});
   void restart_timeout(PendingRequest& request);
+  /// The head has `request` in its queue, so a duplicate would only waste the link.
+  void postpone_timeout(PendingRequest& request);
   void handle_deadline(PendingRequest& request);
   void record_link_backlog(RouteTable::Peer& peer, Duration backlog) const;
   /// The time that `request` may wait in its chain according to the members' recent reports, or 0 without congestion.
@@ -136,6 +148,7 @@ class Router final : private ConnectionHandler {
   Commit commit_;
   Duration smoothed_latency_{};
   Duration push_clock_offset_{};
+  TimePoint queueing_deadline_ = TimePoint::min();
   ClientCounters counters_;
   Timer timer_;
   TableCreator table_creator_{*this};

@@ -91,14 +91,17 @@ void Router::handle_close(ConnectionId connection, CloseReason /*reason*/) {
 bool Router::handle_reply(ConnectionId connection, const Buffer& frame) {
   if (frame.size() < sizeof(ReplyHeader)) return false;
   const auto& header = get_header<ReplyHeader>(frame);
+  PendingRequest* request = requests_.find_request(header.request_id);
   // It comes from the head, so the tail's answer may already have completed the request.
   if (header.code == ReplyCode::kLaterPush) {
+    if (header.operation == Operation::kStage) record_queued_fragment();
+    if (request != nullptr && request->operation == Operation::kStage && request->is_in_flight())
+      postpone_timeout(*request);
     return dispatch_body<Duration>(get_body<ReplyHeader>(frame), [&](Duration start_time) {
       const Duration time = std::clamp(start_time, Duration{}, kMaxAdoptedPushTime);
       push_clock_offset_ = std::max(push_clock_offset_, time - transport_.get_wall_time());
     });
   }
-  PendingRequest* request = requests_.find_request(header.request_id);
   // Request ids are not reused, so this also discards the replies to requests of earlier ballots.
   if (request == nullptr) return true;
   if (header.client != routes_.get_hello().client || header.operation != request->operation) return false;
@@ -121,8 +124,14 @@ bool Router::handle_refusal(ConnectionId connection, PendingRequest& request, co
   switch (code) {
     case ReplyCode::kRetry:
       if (request.operation == Operation::kStage) release_commit(request);
+      if (!request.is_in_flight()) return true;
+      if (request.operation == Operation::kStage)
+        get_window(request.range_index).record_refusal(get_max_window_bytes());
       // A head refuses the entries that a congested link holds up. Prompt retries would take that link's bandwidth.
-      if (request.is_in_flight()) schedule_retry(request, std::min(estimate_chain_backlog(request), kMaxRetryDelay));
+      // But it refuses a fragment in its queue only once it has space for the retry.
+      if (request.is_queued) request.refusal_count = 0;
+      schedule_retry(request,
+                     request.is_queued ? Duration{} : std::min(estimate_chain_backlog(request), kMaxRetryDelay));
       return true;
     case ReplyCode::kApplying:
       if (request.is_in_flight()) transmit_request(request);
@@ -180,6 +189,7 @@ void Router::complete_request(PendingRequest& request, const Buffer& frame) {
   std::span<const std::byte> body = get_body<ReplyHeader>(frame);
   RangeProgress& progress = routes_.get_route(request.range_index).progress;
   progress.highest_index = std::max(progress.highest_index, index);
+  progress.window.record_acknowledgement(request.window_bytes);
   progress.confirmed_commit = std::max(progress.confirmed_commit, request.commit_sequence);
   if (request.is_in_flight()) smoothed_latency_ += (transport_.get_time() - request.send_time - smoothed_latency_) / 8;
 

@@ -36,11 +36,10 @@ inline constexpr LogIndex kNextBatch{1};
 ///     kSync              successor       last entry
 ///     kDurable           successor       last entry that the sender and all members before it have synced
 ///     kAcknowledge       predecessor     last applied entry     as in kLogOffer
-///     kPushLimit         predecessor     bytes; see chain/disk_admission.h. A joiner sends it to the tail
-///     kRelayedReply      either side     GatewayAddress         a kReply frame
-///     kCachedEntry       successor       request number         the entry's RequestHeader; see chain/relay_cache.h
-///     kStreamBegin       joiner          last applied entry     RangeSnapshot
-///     kStreamFragment    joiner                                 a staged kRequest frame
+///     kPushLimit         predecessor     disk bytes             MemoryShare; see chain/push_limit.h. A joiner's goes
+///     to the tail kRelayedReply      either side     GatewayAddress         a kReply frame kCachedEntry successor
+///     request number         the entry's RequestHeader; see chain/relay_cache.h kStreamBegin       joiner last applied
+///     entry     RangeSnapshot kStreamFragment    joiner                                 a staged kRequest frame
 ///     kStreamChunk       joiner          chunk number           records of `table`; see range/stream_messages.cc
 ///     kStreamReplay      former member   chunk number           applied entries, instead of rows; the first is empty
 ///     kStreamApply       joiner          last applied entry

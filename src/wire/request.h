@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -26,6 +27,9 @@ inline constexpr size_t kMaxPushBytes = 2 * kGiB;
 inline constexpr size_t kTargetRequestBytes = 1 * kMiB;
 /// A server's limit on a request, and on the values of its reply.
 inline constexpr size_t kMaxRequestBytes = 4 * kMiB;
+
+/// A head repeats kLaterPush this often while a fragment waits in its PushQueue.
+inline constexpr Duration kQueueNoticeInterval = 1s;
 
 /// Every operation first applies the request's `commit`, if the worker has a session record.
 enum class Operation : uint16_t {
@@ -109,7 +113,7 @@ struct RequestHeader {
   }
   /// False while the request is on its way to the head.
   [[nodiscard]] bool is_log_entry() const { return index != kNoLogIndex && !get_push_start_time(); }
-  /// Only a large fragment has one, until the head assigns its index. See DiskAdmission.
+  /// Only a fragment that is likely to wait has one, until the head assigns its index. See PushQueue.
   [[nodiscard]] std::optional<Duration> get_push_start_time() const {
     if ((to_underlying(index) & kPushStartTimeBit) == 0) return std::nullopt;
     return Duration{static_cast<int64_t>(to_underlying(index) & ~kPushStartTimeBit)};
@@ -139,10 +143,36 @@ struct RequestHeader {
 };
 static_assert(sizeof(RequestHeader) == 128 && std::has_unique_object_representations_v<RequestHeader>);
 
-/// Whether `fragment` is too large to be admitted for every worker at once.
+/// Whether `fragment` may belong to a push that takes a large part of a server's memory.
 inline bool is_large_fragment(const Buffer& fragment) {
   return fragment.size() > 64 * kKiB || get_header<RequestHeader>(fragment).is_extra_fragment();
 }
+
+/// Each class has its own part of a range's memory, so that none starves another.
+enum class RequestClass : uint8_t { kSmallFragment, kLargeFragment, kOther };
+
+/// A fragment that is applied on arrival awaits no commit, and counts as kOther.
+inline RequestClass classify_request(const Buffer& request) {
+  const auto& header = get_header<RequestHeader>(request);
+  if (header.operation != Operation::kStage || (header.flags & kApplyOnArrival) != 0) return RequestClass::kOther;
+  return is_large_fragment(request) ? RequestClass::kLargeFragment : RequestClass::kSmallFragment;
+}
+
+/// The sizes of a set of requests.
+class RequestBytes {
+ public:
+  void add_request(const Buffer& request) { byte_counts_[to_underlying(classify_request(request))] += request.size(); }
+  void remove_request(const Buffer& request) {
+    byte_counts_[to_underlying(classify_request(request))] -= request.size();
+  }
+  [[nodiscard]] size_t get_bytes(RequestClass request_class) const {
+    return byte_counts_[to_underlying(request_class)];
+  }
+  [[nodiscard]] size_t get_total_bytes() const { return byte_counts_[0] + byte_counts_[1] + byte_counts_[2]; }
+
+ private:
+  std::array<size_t, 3> byte_counts_{};
+};
 
 enum class ReplyCode : uint16_t {
   kOk = 0,
@@ -156,7 +186,7 @@ enum class ReplyCode : uint16_t {
   kInvalidRequest = 8,  // Body: a std::string that names the cause.
   kMemoryLimit = 9,     // The fragment would create rows on a full server. Body: a std::string that names the cause.
   kApplying = 10,    // The entry only applied some of the worker's committed fragments. Send the request again at once.
-  kLaterPush = 11,   // Not the answer, which follows. Body: the Duration that a later push states as its start time.
+  kLaterPush = 11,   // The request waits, and its answer follows. Body: the latest start time of a push, a Duration.
   kProbeOwner = 12,  // From a head to the client's gateway, which does not pass it on. See OwnerProber. Body: WorkerId.
   kAlteredTable = 13,  // The fragment has gradients for an earlier definition. Body: the current TableRecord.
 };

@@ -24,7 +24,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   limits.copy_window_bytes = random.draw_choice<size_t>({1, 1, 300, kMiB});
   limits.acknowledge_delay = random.draw_choice({0ms, 1ms, 1ms, 30ms});
   if (random.draw_boolean(10)) limits.retained_bytes = kKiB;
-  if (random.draw_boolean(10)) limits.staged_bytes = 1;
+  if (random.draw_boolean(10)) limits.max_spare_bytes = 8 * kKiB;
   if (random.draw_boolean(30)) limits.joiner_log_bytes = random.draw_choice<size_t>({0, 2 * kKiB});
   if (random.draw_boolean(20)) options.durability = Durability::kDisk;
   limits.snapshot_step_bytes = random.draw_choice<size_t>({1, kKiB, kMiB});

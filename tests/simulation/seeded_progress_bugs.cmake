@@ -18,6 +18,8 @@ chainps_require_failure(membership_test AdaptiveTimeoutTest.*
 chainps_require_failure(membership_test LargeClusterTimeoutTest.* overload_is_ignored)
 chainps_require_failure(simulation_test Rollback.ALostMapThatArrives* no_map_fence)
 chainps_require_failure(simulation_test MemoryLimit.ConcurrentPushes* no_row_reservation)
+chainps_require_failure(simulation_test Overload.PushesThatWait* no_memory_account)
+chainps_require_failure(simulation_test Overload.TheLogsOfARepair* logs_ignore_memory_account)
 chainps_require_failure(simulation_test Session.APausedWorkerDelays* no_owner_probe)
 chainps_require_failure(simulation_test Session.LargePushesBeyond* no_push_preemption)
 chainps_require_failure(simulation_test LargePush.NoneWaitsForALaterOne* later_push_keeps_its_turn)

@@ -200,7 +200,18 @@ void Simulation::observe_frame(const Host& source, const Host& destination, cons
     workload.get_history().loss_notice_events.try_emplace(destination.address, workload.get_history().last_event);
   if (is_manager_request(frame) && contains_value(cluster.get_manager_addresses(), destination.address))
     manager_requests_.push_back(frame);
+  if (get_frame_type(frame) == FrameType::kRequest) observe_request(destination, frame);
   if (awaited_frame_filter_ && awaited_frame_filter_(frame)) awaited_delivery_ = {&source, &destination};
+}
+
+void Simulation::observe_request(const Host& destination, const Buffer& request) {
+  constexpr uint64_t kRequestsPerCheck = 8;
+  const size_t spare_bytes = cluster.get_options().limits.max_spare_bytes;
+  max_request_bytes_ = std::max(max_request_bytes_, request.size());
+  if (spare_bytes == SIZE_MAX || ++request_count_ % kRequestsPerCheck != 0) return;
+  for (const SimulatedServer* server : cluster.list_live_servers()) {
+    if (&server->get_host() == &destination) check_memory_bound(*server, spare_bytes, max_request_bytes_);
+  }
 }
 
 void Simulation::observe_sent_frame(const VirtualLoop& sender, const Buffer& frame) {

@@ -77,6 +77,7 @@ class Simulation {
 
  private:
   void observe_frame(const Host& source, const Host& destination, const Buffer& frame);
+  void observe_request(const Host& destination, const Buffer& request);
   void observe_sent_frame(const VirtualLoop& sender, const Buffer& frame);
   /// Returns false if its anonymous session has expired.
   bool try_load_initial_rows();
@@ -97,6 +98,8 @@ class Simulation {
   std::set<const VirtualProcess*> replaced_processes_;
   std::vector<Buffer> manager_requests_;
   uint64_t event_hash_ = 0;
+  uint64_t request_count_ = 0;
+  size_t max_request_bytes_ = 0;
   FrameFilter awaited_frame_filter_;
   std::optional<Delivery> awaited_delivery_;
 };

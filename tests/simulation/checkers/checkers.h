@@ -12,6 +12,7 @@ namespace chainps::simulation {
 class Cluster;
 class Simulation;
 struct Checkpointer;
+struct SimulatedServer;
 struct VirtualDisk;
 
 inline constexpr Duration kMaxCallDuration = 2s;
@@ -51,5 +52,8 @@ void check_identical_replicas(Cluster& cluster, const RangeConfig& range);
 void check_stored_pushes(const History& history, Cluster& cluster, const RangeConfig& range);
 /// Memory is reserved only for pending pushes. The cluster must be repaired and idle.
 void check_memory_reservations(Cluster& cluster);
+/// The logs of `server`, and its retained, staged and waiting requests, fit `spare_bytes`, apart from a few requests
+/// and one push per replica. It holds at any time.
+void check_memory_bound(const SimulatedServer& server, size_t spare_bytes, size_t max_request_bytes);
 
 }  // namespace chainps::simulation

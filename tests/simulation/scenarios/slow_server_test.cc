@@ -42,7 +42,9 @@ TEST(SlowServer, IsReplacedAndStaysOut) {
       EXPECT_EQ(get_listed_state(scenario, server), ServerState::kEvicted);
       EXPECT_TRUE(scenario.cluster.is_repaired());
     };
-    run_scenario(make_slow_server_options(1), script, 2);
+    SimulationOptions options = make_slow_server_options(1);
+    options.cluster.min_failure_timeout = 200ms;  // An eviction for the silence at the start would hide the slowness.
+    run_scenario(options, script, 4);
   }
 }
 

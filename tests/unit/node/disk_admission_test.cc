@@ -115,16 +115,18 @@ TEST_F(DiskAdmissionTest, AnOlderPushIsStagedBesideAStalledOneOnlyIfNoManagerAbo
   EXPECT_THAT(take_admitted_workers(), testing::Contains(8));
 }
 
-TEST_F(DiskAdmissionTest, AWaitingFragmentIsRefusedOnceAfterASecond) {
+TEST_F(DiskAdmissionTest, TheClientOfAWaitingFragmentHearsOfItEverySecond) {
   start_head_with_staged_push();
   report_limit(0);
   take_reply_codes();
   send_fragment(8, 1s);
   send_fragment(8, 1s);
-  transport_.advance_time(900ms);
-  EXPECT_THAT(take_reply_codes(), testing::IsEmpty());
-  transport_.advance_time(200ms);
-  EXPECT_THAT(take_reply_codes(), testing::ElementsAre(ReplyCode::kRetry));
+  for (const Duration duration : {300ms, 1050ms, 1050ms}) {
+    transport_.advance_time(duration);
+    EXPECT_THAT(take_reply_codes(), testing::ElementsAre(ReplyCode::kLaterPush));
+  }
+  report_limit(16 * kMiB);
+  EXPECT_THAT(take_admitted_workers(), testing::ElementsAre(8));
 }
 
 }  // namespace

@@ -92,5 +92,19 @@ TEST(SiblingThreads, RefusesFramesUntilTheOtherThreadHasHandledItsBacklog) {
   EXPECT_FALSE(siblings.try_send_frame(2, frame));
 }
 
+TEST(SiblingThreads, PassesRetryInsteadOfRowsToAThreadWithABacklog) {
+  FakeTransport transport;
+  std::vector<FrameBatch> batches;
+  SiblingThreads siblings(transport, 2, kKiB, [&](uint32_t, FrameBatch batch) { batches.push_back(std::move(batch)); });
+  const Buffer rows = allocate_frame(make_reply_header({.operation = Operation::kPull}, ReplyCode::kOk), kKiB);
+  siblings.send_reply(1, rows);
+  siblings.send_reply(1, rows);
+  siblings.send_reply(1, allocate_frame(make_reply_header({.operation = Operation::kStage}, ReplyCode::kOk), 0));
+  transport.advance_time(0s);
+  std::vector<ReplyCode> codes;
+  for (const Buffer& reply : batches.at(0).frames) codes.push_back(get_header<ReplyHeader>(reply).code);
+  EXPECT_THAT(codes, ElementsAre(ReplyCode::kOk, ReplyCode::kRetry, ReplyCode::kOk));
+}
+
 }  // namespace
 }  // namespace chainps

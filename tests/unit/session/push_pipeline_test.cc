@@ -81,6 +81,33 @@ TEST_F(PushPipelineTest, EachRangeHasItsOwnWindowOfFragments) {
   EXPECT_EQ(take_outcomes(), std::vector{StatusCode::kOk});
 }
 
+TEST_F(PushPipelineTest, PushesShareTheWindowOfARangeAndEachRefusalHalvesIt) {
+  std::vector<uint64_t> ids;
+  for (uint64_t id = 0; ids.size() < 10; ++id) {
+    if (get_ring_position(table_.id, id) >> 63 == 0) ids.push_back(id);
+  }
+  for (uint64_t step = 1; step <= 3; ++step) push_rows(ids, step, /*fragment_bytes=*/1);
+  const std::vector<Request> requests = take_requests(kStage, 8);
+  for (const Request& request : requests) send_reply(request, ReplyCode::kRetry);
+  transport_.advance_time(10ms);
+  answer_requests(kStage, 8);
+  EXPECT_EQ(answer_requests(kStage, 1)[0].header.sequence, 1U);
+}
+
+TEST_F(PushPipelineTest, RepeatsNoFragmentThatWaitsAtItsHeadAndOrdersTheNextPush) {
+  push_rows({lower_id_}, 1);
+  const Request stage = take_request(kStage);
+  EXPECT_FALSE(stage.header.get_push_start_time());
+  for (int count = 0; count < 10; ++count) {
+    send_reply(stage, ReplyCode::kLaterPush, Duration{});
+    transport_.advance_time(kQueueNoticeInterval);
+    for (const auto& sent : transport_.take_frames(FrameType::kRequest))
+      EXPECT_NE(get_header<RequestHeader>(sent.frame).operation, kStage);
+  }
+  push_rows({lower_id_}, 2);
+  EXPECT_TRUE(take_request(kStage).header.get_push_start_time());
+}
+
 TEST_F(PushPipelineTest, CommitsSeveralFragmentsByRequestAlthoughASmallPushFollows) {
   push_rows({find_id(0), find_id(1)}, 1, /*fragment_bytes=*/1);
   push_rows({lower_id_}, 2);

@@ -1,0 +1,307 @@
+#include "chain/push_queue.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+
+namespace chainps {
+namespace {
+
+/// After this long without a fragment in flight, the current push seems to wait for another range.
+constexpr Duration kPushStallTimeout = 250ms;
+/// If no manager has begun to abort it by then, another push is staged beside it.
+constexpr Duration kPreemptionTimeout = 5s;
+/// The same after a FENCE, whose sender may have died. A worker whose other fragments wait in a queue does not notice
+/// it.
+constexpr Duration kFencedPreemptionTimeout = 10s;
+/// Of a push that was staged before this epoch. Every waiting push counts as older.
+constexpr Duration kUnknownStartTime = Duration::max();
+/// A client learns of a start time that is later than that of its push by more than this.
+constexpr Duration kToleratedClockSkew = 100ms;
+constexpr Duration kAdmissionPollInterval = 1ms;
+/// The notices that a fragment waits precede the timeouts after which its client would send it again.
+constexpr Duration kFirstNoticeDelay = 200ms;
+/// How long the space for a discarded fragment stays reserved after its RETRY.
+constexpr Duration kReservationTimeout = 1s;
+/// The header of a discarded fragment takes a quarter of this.
+constexpr uint64_t kWaitingBytesPerHeader = kKiB;
+constexpr uint64_t kMinDiscardedCount = 512;
+
+}  // namespace
+
+// Large fragments yield to the small ones, but not the reverse, so that a large push delays no other worker's steps.
+uint64_t PushQueue::get_in_flight_bytes() const {
+  const bool is_small = request_class_ == RequestClass::kSmallFragment;
+  return (is_small ? log_.get_retained_bytes(request_class_) : log_.get_retained_bytes()) +
+         next_stage_.get_deferred_bytes();
+}
+
+uint64_t PushQueue::get_pending_bytes() const {
+  const SessionTable& sessions = log_.get_state().sessions;
+  const bool is_small = request_class_ == RequestClass::kSmallFragment;
+  return get_in_flight_bytes() + (is_small ? sessions.get_staged_bytes(request_class_) : sessions.get_staged_bytes());
+}
+
+void PushQueue::submit_fragment(Buffer fragment) {
+  const Limits limits = compute_limits_();
+  const RequestHeader header = get_header<RequestHeader>(fragment);
+  if (header.get_push_start_time()) {
+    add_waiting_fragment(std::move(fragment), limits);
+    return admit_waiting_fragments(limits);
+  }
+  const bool is_idle = waiting_.empty() && discarded_.empty() && requested_.empty();
+  if (is_idle && get_pending_bytes() < limits.new_push_bytes && get_in_flight_bytes() < limits.in_flight_bytes)
+    return next_stage_.submit_request(std::move(fragment));
+  // A push without a start time precedes all others, so its client is told to state one from now on.
+  record_probe("fragment_without_start_time_waits");
+  replies_.report_later_push(header, latest_start_time_);
+  deliver_commit(header);
+  add_waiting_fragment(std::move(fragment), limits);
+  admit_waiting_fragments(limits);
+}
+
+// The client relies on such a fragment to carry its commit, which may free the memory that the fragment waits for.
+void PushQueue::deliver_commit(const RequestHeader& fragment) {
+  if (log_.get_state().sessions.get_commit(fragment.worker).sequence >= fragment.commit.sequence) return;
+  next_stage_.submit_request(allocate_frame(RequestHeader{.range = fragment.range,
+                                                          .operation = Operation::kCommit,
+                                                          .flags = kNoReply,
+                                                          .arc = replies_.get_arc(),
+                                                          .worker = fragment.worker,
+                                                          .commit = fragment.commit},
+                                            0));
+}
+
+void PushQueue::add_waiting_fragment(Buffer fragment, const Limits& limits) {
+  const auto& header = get_header<RequestHeader>(fragment);
+  if (const std::optional<Duration> start_time = header.get_push_start_time()) {
+    latest_start_time_ = std::max(latest_start_time_, *start_time);
+    if (latest_start_time_ - *start_time > kToleratedClockSkew) replies_.report_later_push(header, latest_start_time_);
+  }
+  const FragmentKey key{{header.get_push_start_time().value_or(Duration{}), header.worker, header.sequence},
+                        header.fragment_index,
+                        header.arc};
+  for (Fragments* fragments : {&waiting_, &discarded_, &requested_}) {
+    const auto position = fragments->find(key);
+    const Buffer replaced = position != fragments->end() ? take_fragment(*fragments, position) : Buffer{};
+    if (replaced.empty()) continue;
+    const auto& other = get_header<RequestHeader>(replaced);
+    const bool is_same_request = other.client == header.client && other.request_id == header.request_id;
+    if (!is_same_request) replies_.refuse_request(replaced, {ReplyCode::kRetry});
+  }
+  const size_t byte_count = fragment.size();
+  waiting_bytes_ += byte_count;
+  waiting_[key] = {std::move(fragment), byte_count, server_.transport.get_time() + kFirstNoticeDelay};
+  discard_excess_fragments(limits);
+}
+
+Buffer PushQueue::take_fragment(Fragments& fragments, Fragments::iterator position) {
+  if (&fragments != &discarded_) waiting_bytes_ -= position->second.byte_count;
+  Buffer frame = std::move(position->second.frame);
+  fragments.erase(position);
+  return frame;
+}
+
+void PushQueue::discard_excess_fragments(const Limits& limits) {
+  while (waiting_bytes_ > limits.waiting_bytes && waiting_.size() > 1) {
+    record_probe("waiting_fragment_discarded");
+    auto position = std::prev(waiting_.end());
+    // Invariant: the push with the turn keeps a fragment. Older ones, which wait for it, could fill the queue.
+    if (position->first.push == current_push_ && std::prev(position)->first.push != current_push_) --position;
+    auto node = waiting_.extract(position);
+    waiting_bytes_ -= node.mapped().byte_count;
+    node.mapped().frame = node.mapped().frame.slice(0, sizeof(RequestHeader)).compact();
+    replies_.report_later_push(get_header<RequestHeader>(node.mapped().frame), latest_start_time_);
+    node.mapped().deadline = server_.transport.get_time() + kQueueNoticeInterval;
+    discarded_.insert(std::move(node));
+  }
+  // The headers take memory too.
+  while (discarded_.size() > std::max(limits.waiting_bytes / kWaitingBytesPerHeader, kMinDiscardedCount))
+    replies_.refuse_request(take_fragment(discarded_, std::prev(discarded_.end())), {ReplyCode::kRetry});
+}
+
+void PushQueue::request_discarded_fragments(const Limits& limits) {
+  while (!discarded_.empty()) {
+    auto position = discarded_.lower_bound({current_push_});
+    const bool has_turn = position != discarded_.end() && position->first.push == current_push_;
+    if (!has_turn) position = discarded_.begin();
+    // Invariant: the fragments that fill the queue never keep out one that they wait for.
+    const bool is_awaited = has_turn || waiting_.empty() || position->first < waiting_.begin()->first;
+    if (waiting_bytes_ + position->second.byte_count > limits.waiting_bytes && !(is_awaited && requested_.empty()))
+      return;
+    auto node = discarded_.extract(position);
+    replies_.refuse_request(std::exchange(node.mapped().frame, {}), {ReplyCode::kRetry});
+    node.mapped().deadline = server_.transport.get_time() + kReservationTimeout;
+    waiting_bytes_ += node.mapped().byte_count;
+    requested_.insert(std::move(node));
+  }
+}
+
+bool PushQueue::is_current_push_in_flight() const {
+  for (LogIndex index = log_.get_applied_index() + 1; index <= log_.get_last_index(); ++index) {
+    const auto& header = get_header<RequestHeader>(log_.get_entry(index));
+    if (header.worker == current_push_.worker && header.sequence == current_push_.sequence) return true;
+  }
+  return next_stage_.get_deferred_bytes() > 0;
+}
+
+const SessionRecord* PushQueue::find_staging_session(const PushKey& push, const Ballot& ballot) const {
+  const SessionRecord* record = log_.get_state().sessions.find_staging_record(push.worker, push.sequence);
+  return record != nullptr && (record->ballot == ballot || !record->is_open) ? record : nullptr;
+}
+
+void PushQueue::forget_finished_pushes() {
+  std::erase_if(admitted_pushes_, [this](const auto& entry) {
+    const auto& [key, push] = entry;
+    return push.last_index <= log_.get_applied_index() && find_staging_session(key, push.ballot) == nullptr;
+  });
+}
+
+std::optional<WorkerId> PushQueue::find_blocking_worker() const {
+  if (!has_older_push() || get_stall_duration() <= kPushStallTimeout || find_current_session() == nullptr ||
+      is_bug_seeded("no_push_preemption")) {
+    return std::nullopt;
+  }
+  record_probe("push_blocks_older_push");
+  return current_push_.worker;
+}
+
+void PushQueue::add_waiting_sessions(std::vector<SessionRecord>& sessions) const {
+  for (const auto& [key, fragment] : waiting_) {
+    const auto& header = get_header<RequestHeader>(fragment.frame);
+    if (sessions.empty() || sessions.back().worker != header.worker)
+      sessions.push_back({header.worker, to_underlying(header.client)});
+  }
+}
+
+// Each new epoch would otherwise stage one more large push.
+void PushQueue::adopt_staged_push() {
+  if (current_push_ == PushKey{} && request_class_ == RequestClass::kLargeFragment) {
+    const Buffer fragment = log_.get_state().sessions.find_largest_push().fragment;
+    if (fragment.empty() || !is_large_fragment(fragment)) return;
+    const auto& header = get_header<RequestHeader>(fragment);
+    const auto is_same_push = [&](const auto& entry) {
+      return entry.first.worker == header.worker && entry.first.sequence == header.sequence;
+    };
+    if (std::ranges::any_of(admitted_pushes_, is_same_push)) return;
+    current_push_ = {kUnknownStartTime, header.worker, header.sequence};
+    current_ballot_ = header.ballot;
+    current_push_time_ = server_.transport.get_time();
+  }
+  if (current_push_.start_time != kUnknownStartTime) return;
+  for (const auto& [key, fragment] : waiting_) {
+    if (key.push.worker == current_push_.worker && key.push.sequence == current_push_.sequence)
+      current_push_ = key.push;
+  }
+}
+
+bool PushQueue::try_preempt_current_push(const SessionRecord& session, const Limits& limits) {
+  if (is_bug_seeded("no_push_preemption")) return false;
+  if (has_older_push() && get_pending_bytes() < limits.overtaking_bytes) return true;
+  if (!session.is_open && is_bug_seeded("fenced_push_is_never_preempted")) return false;
+  if (get_stall_duration() <= (session.is_open ? kPreemptionTimeout : kFencedPreemptionTimeout)) return false;
+  if (!has_older_push()) {
+    if (get_pending_bytes() >= limits.preemption_bytes || is_bug_seeded("oldest_push_is_never_preempted")) return false;
+    // All admitted pushes have stalled for as long, and each would otherwise claim the turn for another timeout.
+    record_probe("oldest_push_preempted");
+    admitted_pushes_.clear();
+  }
+  record_probe("push_preempted");
+  return true;
+}
+
+PushQueue::Fragments::iterator PushQueue::select_fragment_by_turn(const Limits& limits) {
+  const TimePoint now = server_.transport.get_time();
+  adopt_staged_push();
+  // Invariant: no push waits for a later one of its own worker, which commits only after it. A gateway or a retry can
+  // let the later one arrive first, and would do so again after a recovery.
+  const PushKey& oldest_push = waiting_.begin()->first.push;
+  if (oldest_push.worker == current_push_.worker && oldest_push.sequence < current_push_.sequence &&
+      !is_bug_seeded("later_push_keeps_its_turn")) {
+    record_probe("push_overtakes_its_successor");
+    current_push_ = oldest_push;
+  }
+  auto position = waiting_.lower_bound({current_push_});
+  if (position == waiting_.end() || position->first.push != current_push_) {
+    if (is_current_push_in_flight()) {
+      current_push_time_ = now;
+      return waiting_.end();
+    }
+    if (const SessionRecord* session = find_current_session()) {
+      if (!try_preempt_current_push(*session, limits)) return waiting_.end();
+    } else if (forget_finished_pushes(); !admitted_pushes_.empty() && admitted_pushes_.begin()->first < oldest_push) {
+      // An older push is between two fragments. If a younger one overtook it here only, one would have to be aborted.
+      record_probe("older_push_keeps_its_turn");
+      current_push_ = admitted_pushes_.begin()->first;
+      current_ballot_ = admitted_pushes_.begin()->second.ballot;
+      current_push_time_ = now;
+      return waiting_.end();
+    }
+    position = waiting_.begin();
+    current_push_ = position->first.push;
+  }
+  current_push_time_ = now;
+  current_ballot_ = get_header<RequestHeader>(position->second.frame).ballot;
+  // One fragment is admitted however full the log is, so that small pushes do not starve a large one.
+  const bool has_room =
+      limits.pending_bytes > 0 && (get_in_flight_bytes() < limits.pending_bytes || !is_current_push_in_flight());
+  return has_room ? position : waiting_.end();
+}
+
+PushQueue::Fragments::iterator PushQueue::select_fragment(const Limits& limits) {
+  const uint64_t class_bytes = log_.get_retained_bytes(request_class_);
+  if (waiting_.empty() || (class_bytes > 0 && class_bytes >= limits.in_flight_bytes)) return waiting_.end();
+  const PushKey& push = waiting_.begin()->first.push;
+  const bool is_late =
+      push.start_time == Duration{} || (!admitted_pushes_.empty() && push <= admitted_pushes_.rbegin()->first);
+  const bool has_room = get_pending_bytes() < (is_late ? limits.pending_bytes : limits.new_push_bytes);
+  return has_room ? waiting_.begin() : select_fragment_by_turn(limits);
+}
+
+void PushQueue::admit_waiting_fragments(const Limits& limits) {
+  // A raised limit must not release more in one loop iteration than a few requests.
+  for (size_t admitted_bytes = 0; admitted_bytes < kMaxRequestBytes;) {
+    const auto position = select_fragment(limits);
+    if (position == waiting_.end()) break;
+    admitted_bytes += position->second.byte_count;
+    // A push that states no start time has no turn to keep.
+    if (const auto& header = get_header<RequestHeader>(position->second.frame); header.get_push_start_time())
+      admitted_pushes_[position->first.push] = {header.ballot, log_.get_last_index() + 1};
+    next_stage_.submit_request(take_fragment(waiting_, position));
+  }
+  request_discarded_fragments(limits);
+  if (!has_waiting_fragments()) return;
+  record_probe("fragment_waits_for_disk");
+  poll_timer_.fire_within(kAdmissionPollInterval);
+}
+
+void PushQueue::refuse_waiting_fragments() {
+  for (Fragments* fragments : {&waiting_, &discarded_}) {
+    while (!fragments->empty())
+      replies_.refuse_request(take_fragment(*fragments, fragments->begin()), {ReplyCode::kRetry});
+  }
+}
+
+void PushQueue::handle_tick() {
+  const TimePoint now = server_.transport.get_time();
+  forget_finished_pushes();
+  for (auto next = requested_.begin(); next != requested_.end();) {
+    if (const auto position = next++; position->second.deadline <= now) take_fragment(requested_, position);
+  }
+  for (Fragments* fragments : {&waiting_, &discarded_}) {
+    for (auto next = fragments->begin(); next != fragments->end();) {
+      const auto position = next++;
+      auto& [frame, byte_count, deadline] = position->second;
+      // The push of each dead worker would hold up the queue until a manager has recovered it.
+      if (!server_.clients.is_active(get_header<RequestHeader>(frame).client)) {
+        replies_.refuse_request(take_fragment(*fragments, position), {ReplyCode::kRetry});
+      } else if (deadline <= now) {
+        deadline = now + kQueueNoticeInterval;
+        frame = frame.compact();  // It would keep the blocks of other fragments allocated.
+        replies_.report_later_push(get_header<RequestHeader>(frame), latest_start_time_);
+      }
+    }
+  }
+}
+
+}  // namespace chainps

@@ -1,0 +1,150 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "chain/memory_admission.h"
+
+namespace chainps {
+
+/// The fragments of one size class that wait at a head until the range has space for them, oldest push first.
+///
+/// A push frees its memory only once all its ranges have staged it, so a plain limit would deadlock: two pushes that
+/// each filled one range would wait for each other forever. Invariant: all heads order the pushes alike, by the start
+/// time that the client states, and then by worker and sequence. A push commits after its worker's earlier ones, which
+/// are older. A client whose clock is ahead would wait behind all others, so the head tells those its start time, and
+/// they advance their clocks. The admission has four steps, by the bytes that the range holds:
+///
+///  1. Below `new_push_bytes`, any fragment is admitted.
+///  2. Below `pending_bytes`, only those of pushes that are no younger than one that is admitted already. Fragments
+///     reach the heads in different orders, and this reserve lets the late ones complete their pushes.
+///  3. Beyond that, one push has the **turn**, until it has committed. Below `overtaking_bytes`, an older push takes
+///     the turn at once.
+///  4. Otherwise a manager aborts a push that stalls with the turn while an older one waits, and its worker sends it
+///     again. Without a manager the stalled push stays staged, but loses its turn after a timeout.
+///
+/// So a range holds at most `overtaking_bytes` and one push, or several of one worker if they arrive in reverse order,
+/// and there is no deadlock. The oldest incomplete push waits on each range only for one younger push, which either
+/// completes or stalls and is aborted. The client sends each range its fragments regardless of the others, so the
+/// oldest push completes. Its commit passes the queue, and frees its memory.
+///
+/// The youngest fragments beyond `waiting_bytes` are **discarded**, and only their headers keep their positions. Each
+/// gets its RETRY once the queue has reserved space for it. Its payload therefore crosses the link about twice however
+/// long it waits, and retries arrive only as fast as the chain takes them.
+class PushQueue {
+ public:
+  struct Limits {
+    uint64_t new_push_bytes = 0;
+    uint64_t pending_bytes = 0;  // 0 admits nothing.
+    uint64_t overtaking_bytes = 0;
+    /// Below it, a stalled push loses its turn even to a younger one. It may be that of a dead worker.
+    uint64_t preemption_bytes = 0;
+    uint64_t in_flight_bytes = 0;  // Of the admitted fragments that the tail has not acknowledged.
+    uint64_t waiting_bytes = 0;
+  };
+
+  /// `request_class` is one of the two classes of fragments.
+  PushQueue(const ServerContext& server, const RangeLog& log, const ReplyPath& replies, MemoryAdmission& next_stage,
+            RequestClass request_class, std::function<Limits()> compute_limits)
+      : server_(server),
+        log_(log),
+        replies_(replies),
+        next_stage_(next_stage),
+        request_class_(request_class),
+        compute_limits_(std::move(compute_limits)) {}
+
+  /// Head only, after SYNC. Passes the valid `fragment` to the next stage or answers RETRY, now or later.
+  void submit_fragment(Buffer fragment);
+  void refuse_waiting_fragments();
+  /// Answers RETRY to the fragments of inactive clients, and tells the other clients that theirs still wait.
+  void handle_tick();
+
+  [[nodiscard]] bool has_waiting_fragments() const { return !waiting_.empty() || !discarded_.empty(); }
+  [[nodiscard]] size_t get_waiting_bytes() const { return waiting_bytes_; }
+  /// The latest start time that a fragment has stated.
+  [[nodiscard]] Duration get_latest_start_time() const { return latest_start_time_; }
+  /// Each added record has only the worker and its owner.
+  void add_waiting_sessions(std::vector<SessionRecord>& sessions) const;
+  /// Returns the worker whose stalled push holds up an older one. A manager should recover it.
+  [[nodiscard]] std::optional<WorkerId> find_blocking_worker() const;
+
+ private:
+  struct PushKey {
+    Duration start_time{};
+    WorkerId worker{};
+    uint64_t sequence = 0;
+
+    auto operator<=>(const PushKey&) const = default;
+  };
+
+  struct FragmentKey {
+    PushKey push;
+    uint32_t fragment_index = 0;
+    Arc arc{0, 0};
+
+    auto operator<=>(const FragmentKey&) const = default;
+  };
+
+  struct QueuedFragment {
+    Buffer frame;           // Only the header once it is discarded, and empty once it has had its RETRY.
+    size_t byte_count = 0;  // Of the whole fragment.
+    TimePoint deadline;     // Of the next notice to its client or, after its RETRY, of its reservation.
+  };
+  using Fragments = std::map<FragmentKey, QueuedFragment>;
+
+  struct AdmittedPush {
+    Ballot ballot;
+    LogIndex last_index{};  // Of its latest fragment.
+  };
+
+  [[nodiscard]] uint64_t get_in_flight_bytes() const;
+  [[nodiscard]] uint64_t get_pending_bytes() const;
+  /// Whether a fragment of `current_push_` may be on its way to the tail.
+  [[nodiscard]] bool is_current_push_in_flight() const;
+  /// Returns null unless `push` has staged fragments.
+  [[nodiscard]] const SessionRecord* find_staging_session(const PushKey& push, const Ballot& ballot) const;
+  [[nodiscard]] const SessionRecord* find_current_session() const {
+    return find_staging_session(current_push_, current_ballot_);
+  }
+  void forget_finished_pushes();
+  [[nodiscard]] bool has_older_push() const {
+    return !waiting_.empty() && waiting_.begin()->first.push < current_push_;
+  }
+  /// How long `current_push_` has had no fragment in flight.
+  [[nodiscard]] Duration get_stall_duration() const { return server_.transport.get_time() - current_push_time_; }
+  /// Whether `current_push_`, which is staged by `session`, yields to the first waiting fragment.
+  [[nodiscard]] bool try_preempt_current_push(const SessionRecord& session, const Limits& limits);
+  void adopt_staged_push();
+
+  void add_waiting_fragment(Buffer fragment, const Limits& limits);
+  void deliver_commit(const RequestHeader& fragment);
+  /// Removes `position` from `fragments`, which is one of the three maps, and returns its frame.
+  Buffer take_fragment(Fragments& fragments, Fragments::iterator position);
+  void discard_excess_fragments(const Limits& limits);
+  void request_discarded_fragments(const Limits& limits);
+  /// Returns the fragment to admit next, or the end. May replace `current_push_`.
+  Fragments::iterator select_fragment(const Limits& limits);
+  /// The same beyond the first two steps.
+  Fragments::iterator select_fragment_by_turn(const Limits& limits);
+  void admit_waiting_fragments(const Limits& limits);
+
+  const ServerContext& server_;
+  const RangeLog& log_;
+  const ReplyPath& replies_;
+  MemoryAdmission& next_stage_;
+  RequestClass request_class_;
+  std::function<Limits()> compute_limits_;
+  Fragments waiting_;
+  Fragments discarded_;
+  Fragments requested_;                              // Discarded fragments that have had their RETRY.
+  size_t waiting_bytes_ = 0;                         // Of `waiting_` and `requested_`.
+  std::map<PushKey, AdmittedPush> admitted_pushes_;  // In this epoch, and perhaps still staged.
+  Duration latest_start_time_{};
+  PushKey current_push_;         // The last that had the turn.
+  Ballot current_ballot_;        // Under a later one, its sequence may name a younger push.
+  TimePoint current_push_time_;  // When it last had a fragment waiting or in flight.
+  Timer poll_timer_{server_.transport, [this] { admit_waiting_fragments(compute_limits_()); }};
+};
+
+}  // namespace chainps
