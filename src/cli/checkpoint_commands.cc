@@ -7,6 +7,7 @@
 #include "checkpoint_tools/remote_files.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "cli/queue_rollback.h"
 #include "client/blocking_calls.h"
 #include "manager/restore.h"
 #include "os/unix_time.h"
@@ -75,7 +76,7 @@ void add_restore_command(CLI::App& app) {
   const auto options = std::make_shared<RestoreOptions>(RestoreOptions{.report_progress = print_progress});
   const auto run_restore = [options](const ClusterArguments& arguments) {
     options->timeout = arguments.timeout;
-    const Manifest manifest = restore_checkpoint(ClusterFile::read(arguments.cluster_file), *options);
+    const Manifest manifest = restore_with_current_shards(arguments.cluster_file, *options);
     print_checkpoint(options->verifies_only ? "Verified" : "Restored", manifest, options->location);
   };
   CLI::App& command = add_cluster_command(app, "restore", "Replace the model of a cluster by a checkpoint", run_restore,
@@ -148,7 +149,9 @@ void add_rollback_command(CLI::App& app) {
         .timeout = arguments.timeout,
         .report_progress = print_progress};
     if (*skips_data) options.select_kept_tables = select_skipping_queue_tables;
-    print_checkpoint("Rolled back to", restore_checkpoint(cluster, options), options.location);
+    const Manifest manifest = *skips_data ? restore_checkpoint(cluster, options)
+                                          : restore_with_current_shards(arguments.cluster_file, options);
+    print_checkpoint("Rolled back to", manifest, options.location);
   };
   CLI::App& command = add_cluster_command(app, "rollback", "Undo the training since a checkpoint, without a restart",
                                           run_rollback, kCheckpointTimeout);

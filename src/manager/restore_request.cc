@@ -74,6 +74,7 @@ class RestoreSubmission {
     request_.id = generate_random_id();
     find_live_servers();
     wait_for_requested_servers();
+    if (options_.before_replacement && !live_servers_.empty()) options_.before_replacement(manifest_);
     // Servers that start during the wait below are only the first of a cluster that was down.
     const bool is_in_place = count_serving_servers() >= cluster_.replica_count;
     const TimePoint deadline = TimePoint::clock::now() + options_.timeout;

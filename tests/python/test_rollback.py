@@ -192,3 +192,29 @@ def test_client_of_a_replaced_model_saves_no_checkpoint(cluster, client, table, 
         client.save_checkpoint(tmp_path / "second")
     assert not (tmp_path / "second").exists()
     client.accept_rollback()
+
+
+@pytest.mark.parametrize("command", ["rollback", "restore"])
+def test_queue_keeps_its_later_shards_and_its_seal(cluster, client, name, tmp_path, command):
+    table, queue = client.create_table(name, 1, chainps.SGD(1)), client.create_queue(name)
+    names = [index.zfill(size) for index, size in [("0", 1), ("1", 56), ("2", 4096), ("3", 57), ("4", 1)]]
+    queue.add_shards(names[:1])
+    client.save_checkpoint(tmp_path)
+    queue.add_shards(names[1:3])
+    queue.add_shards(names[3:], endless=True)
+    queue.skip_shards(names[4:])
+    queue.seal()
+    for batch in queue.iterate_batches(read_shard):
+        table.push([batch], [[-1]])
+        if batch == 3 * BATCH_COUNT:
+            break
+    if command == "rollback":
+        roll_back(cluster, tmp_path)
+    else:
+        run_command("restore", str(tmp_path), cluster=cluster.cluster_file)
+    client.accept_rollback()
+    assert queue.get_progress() == chainps.QueueProgress(4, 4, 0, 0, 0, 0, True, False, [])
+    for batch in (batches := queue.iterate_batches(read_shard)):
+        assert batches.shard_name == names[batch // BATCH_COUNT]
+        table.push([batch], [[-1]])
+    assert table.pull(range(5 * BATCH_COUNT)).ravel().tolist() == [1] * 4 * BATCH_COUNT + [0] * BATCH_COUNT
