@@ -166,7 +166,7 @@ class Client:
             object, Callable[[], None]
         ] = {}  # By owner. Each raises if a saved state was modified.
         self._sync_handlers: list[Callable[[], None]] = []  # Each updates local copies after a sync.
-        self._close_handlers: list[Callable[[], None]] = []  # Each sends local training, unless the program has failed.
+        self._close_handlers: list[Callable[[], None]] = []  # Each sends local training at `close`.
         self._checkpoint_handlers: list[Callable[[], None]] = []  # Each sends local training.
         # A job sets it. It receives this client and the parts of a push, and may refuse them.
         self._check_push_outside_batch: Callable[[Client, list[_native.Push]], None] | None = None
@@ -451,10 +451,10 @@ class Client:
                 self._setups.clear()
             with contextlib.suppress(ClosedError):  # At exit, the finalizers may precede the program's handler.
                 timeout = self._run_deferred_writes(timeout)
+            with contextlib.suppress(ClosedError, NotFoundError):
+                while self._close_handlers:
+                    self._close_handlers.pop()()
             if not is_failure:
-                with contextlib.suppress(ClosedError, NotFoundError):
-                    while self._close_handlers:
-                        self._close_handlers.pop()()
                 self._check_states()
                 if self._close_errors:
                     raise self._close_errors.popitem()[1]
@@ -687,7 +687,7 @@ def _is_success(exception: BaseException | None) -> bool:
 
 
 def _finalize_client(native: _native.Client) -> None:
-    if (error := _close_abandoned_client(native)) and has_dropped_pushes(native, error):
+    if has_dropped_pushes(native, functools.partial(_close_abandoned_client, native)):
         _native.replace_zero_exit_code()
 
 
@@ -708,17 +708,21 @@ def _flush_clients_at_child_exit(has_failed: bool) -> None:
             client._end_deferred_writes()
         elif client._deferred_writes:
             client._run_deferred_writes_at_exit()
-    is_incomplete = False
-    for client in list(_live_clients):
-        try:
-            client._native.flush(_FINALIZER_TIMEOUT_S)
-        except ClosedError:
-            pass  # It is closed already, or belongs to the parent.
-        except Error as error:
-            logging.getLogger("chainps").warning("flushing a chainps client at exit failed: %s", error)
-            is_incomplete |= has_dropped_pushes(client._native, error)
-    if is_incomplete and not has_failed:
+    natives = [client._native for client in list(_live_clients)]
+    losses = [has_dropped_pushes(native, functools.partial(_flush_at_exit, native)) for native in natives]
+    if any(losses) and not has_failed:
         exit_failed_child()
+
+
+def _flush_at_exit(native: _native.Client) -> Error | None:
+    try:
+        native.flush(_FINALIZER_TIMEOUT_S)
+    except ClosedError:
+        pass  # It is closed already, or belongs to the parent.
+    except Error as error:
+        logging.getLogger("chainps").warning("flushing a chainps client at exit failed: %s", error)
+        return error
+    return None
 
 
 def _convert_rules(optimizer: Optimizer, initializer: Initializer) -> tuple[_native.Optimizer, _native.Initializer]:

@@ -34,6 +34,7 @@ ShardNames: TypeAlias = Iterable[str | os.PathLike[str]]
 ShardState: TypeAlias = Literal["pending", "leased", "failed"]
 
 _MAX_LEASE_TIMEOUT_S = 30_000_000
+_MAX_UNCONFIRMED_SHARD_COUNT = 16  # Each is renewed at every batch of a loop that never pushes.
 _SHARD_STATES: tuple[ShardState, ...] = ("pending", "leased", "failed")
 
 # Each receives the client, the name of the queue and the index of a finished batch. chainps.torch adds one.
@@ -227,6 +228,8 @@ class ShardHolder:
         self._client = client
         self._is_released = False
         self.cursors: list[ShardCursor] = []
+        # Exhausted before the first push. They stay leased, so that a refusal of that push can return their batches.
+        self.unconfirmed_cursors: list[ShardCursor] = []
         self.follower = RollbackFollower(client)
 
     def check_active(self) -> None:
@@ -238,7 +241,14 @@ class ShardHolder:
     def release_shards(self) -> None:
         self._is_released = True
         self.follower.close()
+        self.cursors += self.unconfirmed_cursors
+        self.unconfirmed_cursors = []
         self.release_cursors()
+
+    def complete_shards(self, remaining_count: int = 0) -> None:
+        while len(self.unconfirmed_cursors) > remaining_count:
+            self.unconfirmed_cursors[0].complete()
+            del self.unconfirmed_cursors[0]
 
     def release_cursors(self) -> None:
         while self.cursors:
@@ -263,12 +273,13 @@ def _generate_batches(
             holder.follower.begin_batch()
             cursor = None
             try:
-                if (lease := _acquire_shard(queue)) is None:
+                if (lease := _acquire_shard(queue, holder)) is None:
                     return
                 cursor = ShardCursor(queue.client._native, lease, lease.get_start_index(), read_shard, prefetch)
                 holder.cursors = [cursor]
                 yield from _generate_shard_batches(queue, holder, cursor, guard)
             except RolledBackError:
+                holder.unconfirmed_cursors.clear()
                 queue.client.accept_rollback()
             holder.release_cursors()
             # The program may pair the results of `prefetch` with the batches in their order.
@@ -276,6 +287,8 @@ def _generate_batches(
                 cursor.skip_pushes(queue.client._native)
                 yield from _yield_batch(queue, holder, cursor, guard, cursor.take_prefetched_batch())
     finally:
+        with contextlib.suppress(Error):  # Their leases then expire.
+            holder.complete_shards()
         holder.release_shards()
 
 
@@ -285,6 +298,8 @@ def _generate_shard_batches(
     follower = holder.follower
     while cursor.is_open and not follower.is_batch_void:
         follower.begin_batch()
+        for unconfirmed_cursor in holder.unconfirmed_cursors:
+            unconfirmed_cursor.return_batches()
         if (batch := cursor.read_batch()) is None:
             continue
         if follower.is_batch_void:
@@ -292,7 +307,12 @@ def _generate_shard_batches(
         yield from _yield_batch(queue, holder, cursor, guard, batch)
         for handle_batch_end in batch_end_handlers:
             handle_batch_end(queue.client, queue.name, cursor.batch_index - 1)
-    if not follower.is_batch_void:
+    if follower.is_batch_void:
+        holder.unconfirmed_cursors.clear()
+    elif cursor.is_exhausted and guard.may_have_read_ahead():
+        holder.unconfirmed_cursors.append(holder.cursors.pop())
+        holder.complete_shards(_MAX_UNCONFIRMED_SHARD_COUNT)
+    else:
         cursor.complete()
 
 
@@ -308,7 +328,8 @@ def _yield_batch(
                 "prefetch= instead of reading ahead"
             )
         if guard.may_have_read_ahead():
-            cursor.return_batches()
+            for passed_cursor in (cursor, *holder.unconfirmed_cursors):
+                passed_cursor.return_batches()
             holder.release_shards()
             raise UnsupportedOperationError(
                 f"{guard.passed_batch_count + 1} batches of queue {queue.name!r} were taken before the first push, "
@@ -331,12 +352,15 @@ def _is_current_window(client: "Client", window: PushWindow) -> bool:
     return client._get_push_window() is window
 
 
-def _acquire_shard(queue: Queue) -> _native.ShardLease | None:
+def _acquire_shard(queue: Queue, holder: ShardHolder) -> _native.ShardLease | None:
     while True:
         acquisition = queue._get_native().try_acquire_shard([])
         if acquisition.lease is not None or acquisition.is_finished:
             return acquisition.lease
-        time.sleep(acquisition.retry_delay_s)
+        if holder.unconfirmed_cursors:
+            holder.complete_shards()  # The queue may be waiting only for them.
+        else:
+            time.sleep(acquisition.retry_delay_s)
 
 
 @contextlib.contextmanager

@@ -328,6 +328,12 @@ def test_exit_fails_only_if_it_drops_pending_pushes(cluster, table, name):
             assert {variant: worker.wait(120) for variant, worker in workers.items()} == expected_codes
 
 
+def test_exit_fails_after_a_refusal_that_nobody_has_received(cluster, client, name, run_script):
+    client.create_table(name, 1, chainps.SGD(1, max_gradient_norm=1))
+    source = "import sys, chainps; chainps.connect(sys.argv[1]).get_table(sys.argv[2]).push_async([0], [[5]]); print()"
+    assert run_script(source, cluster.cluster_file, name, expected_exit_code=1) == "\n"
+
+
 @pytest.mark.parametrize("ending", ["with", "close", "earlier_client"])
 def test_client_that_closes_inside_an_except_clause_sends_its_writes(cluster, client, name, ending):
     torch = pytest.importorskip("torch")

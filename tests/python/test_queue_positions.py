@@ -131,16 +131,48 @@ def read_ahead_in_pairs(batches):
     return (batch for batch, _ in itertools.pairwise(batches))
 
 
-@pytest.mark.parametrize("read_ahead", [read_ahead_in_generator, read_ahead_in_pairs])
+def read_ahead_across_shards(batches):
+    yield from list(itertools.islice(batches, 2 * BATCH_COUNT + 1))
+
+
+@pytest.mark.parametrize("read_ahead", [read_ahead_in_generator, read_ahead_in_pairs, read_ahead_across_shards])
 def test_reading_ahead_is_refused_each_time_and_loses_no_batch(client, name, table, read_ahead):
-    queue = create_queue(client, name, 1)
+    queue = create_queue(client, name, 4)
     for _ in range(2):
         with pytest.raises(chainps.UnsupportedOperationError, match="pass prefetch="):
             for batch in read_ahead(queue.iterate_batches(read_shard)):
                 count_batch(table, batch)
     for batch in queue.iterate_batches(read_shard):
         count_batch(table, batch)
+    assert read_counts(table, 4)[0] == [1] * 4 * BATCH_COUNT
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="it makes the calls of a loop that skips or only evaluates batches")
+@pytest.mark.parametrize("keeps_all", [False, True])
+def test_batches_that_a_program_keeps_for_later_survive_its_failure(client, name, table, keeps_all):
+    queue, kept_batches = create_queue(client, name, 1), []
+    with contextlib.suppress(chainps.UnsupportedOperationError):
+        for batch in queue.iterate_batches(read_shard):
+            kept_batches.append(batch)
+            if batch > 0 and not keeps_all:
+                count_batch(table, kept_batches.pop(0))
+                break
+    for batch in queue.iterate_batches(read_shard):
+        count_batch(table, batch)
     assert read_counts(table, 1)[0] == [1] * BATCH_COUNT
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the next push to the same tables looks like a replacement")
+def test_push_after_a_refused_one_to_the_same_table_is_applied_once(client, name):
+    table = client.create_table(name, 2, chainps.SGD(1, max_gradient_norm=10))
+    queue = create_queue(client, name, 1)
+    for _ in range(2):
+        for batch in queue.iterate_batches(read_shard):
+            with contextlib.suppress(chainps.InvalidArgumentError):
+                table.push([batch], [[0, 100]])
+            count_batch(table, batch)
+            break
+    assert read_counts(table, 1)[0] == [1, 0, 0, 0]
 
 
 def test_loops_may_skip_batches_or_push_nothing(client, name, table):
