@@ -7,6 +7,35 @@
 #include "base/error.h"
 
 namespace chainps {
+namespace {
+
+/// Whether `error` says nothing about the file.
+bool is_interruption(const Error& error) {
+  const StatusCode code = error.get_code();
+  return code == StatusCode::kCancelled || code == StatusCode::kUnavailable || code == StatusCode::kTimeout;
+}
+
+/// Returns where the parent at `parent` may be if a tree with it and its child was copied or moved, the nearest first.
+std::vector<std::string> list_moved_locations(std::string child, const std::string& parent) {
+  constexpr size_t kMaxLevelCount = 3;
+  std::vector<std::string> locations;
+  // The search stays within the child's bucket.
+  const size_t root_size = child.starts_with('/') ? 1 : child.find('/', child.find("//") + 2);
+  for (size_t level = 0; level < kMaxLevelCount; ++level) {
+    const size_t end = child.rfind('/');
+    if (end == std::string::npos || end < root_size) break;
+    child.resize(end);
+    for (size_t count = 0, start = parent.size(); count < kMaxLevelCount && start > 0; ++count) {
+      start = parent.rfind('/', start - 1);
+      if (start == std::string::npos) break;
+      if (child + parent.substr(start) == parent) return locations;
+      locations.push_back(child + parent.substr(start));
+    }
+  }
+  return locations;
+}
+
+}  // namespace
 
 CheckpointChain::CheckpointChain(std::string location, FileOpener open_file, std::optional<Manifest> manifest)
     : open_file_(std::move(open_file)), own_{std::move(location)} {
@@ -27,7 +56,7 @@ std::optional<CheckpointChain::Checkpoint> CheckpointChain::try_read_checkpoint(
   Manifest manifest = read_manifest(location);
   return manifest.id == id ? std::optional(Checkpoint{location, std::move(manifest)}) : std::nullopt;
 } catch (const Error& error) {
-  if (error.get_code() != StatusCode::kNotFound) throw;
+  if (is_interruption(error)) throw;
   return std::nullopt;
 }
 
@@ -37,7 +66,16 @@ CheckpointChain::Checkpoint CheckpointChain::read_parent(const Checkpoint& child
   const bool is_copied_ancestor = child.location.ends_with(locate_copied_ancestor("", child.manifest.id));
   if (&child == &own_ || is_copied_ancestor) {
     const std::string root = child.location.substr(0, is_copied_ancestor ? child.location.rfind('/') : SIZE_MAX);
-    if (auto copy = try_read_checkpoint(locate_copied_ancestor(root, parent.id), parent.id)) return *std::move(copy);
+    try {
+      const std::string location = locate_copied_ancestor(root, parent.id);
+      return {location, read_manifest(location)};
+    } catch (const Error& error) {
+      if (error.get_code() != StatusCode::kNotFound) throw;
+    }
+  }
+  // A copy precedes the original, so that its verification shows whether it is complete.
+  for (const std::string& location : list_moved_locations(child.location, parent.location)) {
+    if (auto copy = try_read_checkpoint(location, parent.id)) return *std::move(copy);
   }
   const std::string location = parent.resolve_location(child.location);
   try {
@@ -91,15 +129,17 @@ RangeReader CheckpointChain::open_file(const Checkpoint& checkpoint, const Range
 
 RangeReader CheckpointChain::open_first_copy(const Checkpoint& checkpoint, const std::vector<RangeFile>& copies) const {
   std::vector<std::string> failures;
+  StatusCode code = StatusCode::kDataLoss;
   for (const RangeFile& file : copies) {
     try {
       return open_file(checkpoint, file);
     } catch (const Error& error) {
-      if (error.get_code() == StatusCode::kCancelled || error.get_code() == StatusCode::kUnavailable) throw;
+      if (is_interruption(error)) throw;
+      if (error.get_code() == StatusCode::kIoError) code = StatusCode::kIoError;  // That copy may be intact.
       failures.emplace_back(error.what());
     }
   }
-  throw_error(StatusCode::kDataLoss, "{}{}", fmt::join(failures, "; "),
+  throw_error(code, "{}{}", fmt::join(failures, "; "),
               failures.size() > 1 ? " (a checkpoint on the servers' own disks needs 'chainps gather' first)" : "");
 }
 

@@ -1,7 +1,5 @@
 #include "checkpoint/restore_shares.h"
 
-#include <cmath>
-
 #include "base/containers.h"
 #include "rows/heap_memory.h"
 #include "rows/row_table.h"
@@ -39,9 +37,8 @@ SharePlan plan_shares(PartIndex part_count, const std::set<PartIndex>& finished_
   return plan;
 }
 
-uint64_t estimate_server_bytes(const std::vector<TableRecord>& tables, const std::vector<uint64_t>& row_counts,
-                               uint32_t server_count, uint32_t range_count, uint32_t replica_count) {
-  constexpr double kMaxImbalance = 1.1;  // Beyond it the managers split ranges.
+uint64_t estimate_replica_bytes(const std::vector<TableRecord>& tables, const std::vector<uint64_t>& row_counts,
+                                uint32_t range_count) {
   HeapMemory unused_memory;
   uint64_t total_bytes = 0;
   for (size_t index = 0; index < std::min(tables.size(), row_counts.size()); ++index) {
@@ -51,9 +48,7 @@ uint64_t estimate_server_bytes(const std::vector<TableRecord>& tables, const std
     total_bytes += (range_count - remainder) * layout.compute_allocated_bytes(quotient) +
                    remainder * layout.compute_allocated_bytes(quotient + 1);
   }
-  const double mean_replica_count = static_cast<double>(range_count) * replica_count / server_count;
-  const double max_replica_count = std::min(std::ceil(mean_replica_count), kMaxImbalance * mean_replica_count);
-  return static_cast<uint64_t>(static_cast<double>(total_bytes) * max_replica_count / range_count);
+  return total_bytes / range_count;
 }
 
 bool is_spare_after_restore(const ClusterMap& map, const ServerInfo& server) {

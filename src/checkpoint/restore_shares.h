@@ -61,9 +61,9 @@ struct SharePlan {
 /// Divides the unfinished parts evenly among their holders. Finishing a part moves no other part to another server.
 SharePlan plan_shares(PartIndex part_count, const std::set<PartIndex>& finished_parts, const ShareResponses& responses);
 
-/// Returns the memory of the rows and indexes on the fullest server of a new cluster. `row_counts` is by table.
-uint64_t estimate_server_bytes(const std::vector<TableRecord>& tables, const std::vector<uint64_t>& row_counts,
-                               uint32_t server_count, uint32_t range_count, uint32_t replica_count);
+/// Returns the memory of the rows and indexes of one replica of a new cluster. `row_counts` is by table.
+uint64_t estimate_replica_bytes(const std::vector<TableRecord>& tables, const std::vector<uint64_t>& row_counts,
+                                uint32_t range_count);
 
 /// Whether `server`, whose cluster has `map`, is a spare in the cluster that replaces it. A spare that has replaced a
 /// server keeps serving, and a drained server gets no replicas back.

@@ -22,6 +22,8 @@ namespace {
 /// A job outlasts the restart of all managers, so that their successors need not read its files again.
 constexpr Duration kJobLifetime = 30s;
 constexpr Duration kLoadRetryDelay = 1s;
+/// It exceeds kCheckpointTimeout, because each repeat counts as progress until it fails.
+constexpr Duration kMaxListingRetryDelay = 2min;
 
 bool is_file_error(const Error& error) {
   const StatusCode code = error.get_code();
@@ -71,6 +73,17 @@ class ShareWorker::Job {
     return response;
   }
 
+  /// Returns true if try_list_files() is to run again. No part starts until it has succeeded.
+  ///
+  /// Invariant: a load gives up only on damaged files. The old model is gone, and a read error may be transient.
+  bool try_start_listing() {
+    const std::scoped_lock lock(mutex_);
+    if (!is_loading() || is_listing_ || !running_parts_.empty() || TimePoint::clock::now() < listing_time_)
+      return false;
+    listing_time_ = TimePoint::max();
+    return is_listing_ = true;
+  }
+
   /// Returns false if it must be repeated, because the object store does not answer.
   bool try_list_files() {
     std::map<PartIndex, std::vector<RangeFile>> held_files;
@@ -83,7 +96,8 @@ class ShareWorker::Job {
       const std::vector<std::string> names = list_location(request_.location, stop_source_.get_token());
       for (PartIndex part = 0; part < get_manifest().ranges.size(); ++part) {
         for (const RangeFile& copy : get_manifest().ranges[part]) {
-          if (std::ranges::binary_search(names, get_range_file_name(get_manifest().id, copy)))
+          const std::string name = get_range_file_name(get_manifest().id, copy);
+          if (std::ranges::binary_search(names, name) && !damaged_names_.contains(name))
             held_files[part].push_back(copy);
         }
       }
@@ -95,7 +109,10 @@ class ShareWorker::Job {
     }
     const std::scoped_lock lock(mutex_);
     held_files_ = std::move(held_files);
-    response_ = {.has_listed_files = true, .file_error = file_error};
+    response_.has_listed_files = true;
+    if (!file_error.empty() || damaged_names_.empty()) response_.file_error = file_error;
+    if (!file_error.empty()) schedule_listing();
+    is_listing_ = false;
     return true;
   }
 
@@ -114,9 +131,17 @@ class ShareWorker::Job {
   [[nodiscard]] bool is_loading() const { return request_.target_cluster != ClusterId{}; }
 
   /// Requires mutex_.
+  void schedule_listing() {
+    if (listing_time_ != TimePoint::max()) return;
+    listing_time_ = TimePoint::clock::now() + listing_delay_;
+    listing_delay_ = std::min(2 * listing_delay_, kMaxListingRetryDelay);
+  }
+
+  /// Requires mutex_.
   std::optional<PartIndex> take_part() {
     const TimePoint now = TimePoint::clock::now();
-    if (is_abandoned() || now < retry_time_ || (is_loading() && map_.ranges.empty())) return std::nullopt;
+    if (is_abandoned() || is_listing_ || now < retry_time_ || (is_loading() && map_.ranges.empty()))
+      return std::nullopt;
     for (const PartIndex part : share_) {
       if (!held_files_.contains(part) || finished_parts_.contains(part) || !running_parts_.insert(part).second)
         continue;
@@ -193,7 +218,13 @@ class ShareWorker::Job {
       } catch (const Error& error) {
         if (is_in_sink || !is_file_error(error)) throw;
         lock.lock();
-        const std::string path = join_location(request_.location, get_range_file_name(get_manifest().id, copy));
+        const std::string name = get_range_file_name(get_manifest().id, copy);
+        const std::string path = join_location(request_.location, name);
+        if (error.get_code() == StatusCode::kDataLoss) {
+          damaged_names_.insert(name);
+        } else {
+          schedule_listing();
+        }
         response_.file_error = is_open ? fmt::format("{}: {}", path, error.what()) : error.what();
         std::vector<RangeFile>& copies = held_files_.at(part);
         copies.erase(copies.begin());
@@ -214,7 +245,7 @@ class ShareWorker::Job {
 
   const ClusterFile cluster_;
   const ShareRequest request_;
-  std::optional<CheckpointChain> chain_;  // Constant once the files are listed.
+  std::optional<CheckpointChain> chain_;  // Changes only in a listing, during which no part runs.
   ClusterMap map_;                        // Constant once it has ranges.
   std::stop_source stop_source_;
   std::atomic<TimePoint> expiry_time_ = TimePoint::max();
@@ -227,6 +258,10 @@ class ShareWorker::Job {
   std::set<PartIndex> finished_parts_;
   ShareResponse response_;  // Without `held_parts`.
   TimePoint retry_time_;
+  std::set<std::string> damaged_names_;  // Constant during a listing.
+  bool is_listing_ = true;
+  TimePoint listing_time_ = TimePoint::max();
+  Duration listing_delay_ = kLoadRetryDelay;
 };
 
 ShareWorker::~ShareWorker() {
@@ -242,8 +277,9 @@ ShareResponse ShareWorker::answer_request(const ShareRequest& request, const Clu
   }
   std::erase_if(jobs_, [](const auto& entry) { return entry.second->is_abandoned(); });
   std::shared_ptr<Job>& job = jobs_[request.job_id];
-  if (!job) {
-    job = std::make_shared<Job>(cluster_, request);
+  const bool is_new = !job;
+  if (is_new) job = std::make_shared<Job>(cluster_, request);
+  if (is_new || job->try_start_listing()) {
     boost::asio::post(*threads_, [job] {
       while (!job->try_list_files()) std::this_thread::sleep_for(kLoadRetryDelay);
     });

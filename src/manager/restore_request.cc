@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
 #include <thread>
 
 #include "base/check.h"
@@ -19,6 +20,7 @@
 #include "os/polling.h"
 #include "os/random_id.h"
 #include "os/unix_time.h"
+#include "ring/placement.h"
 #include "rows/memory_source.h"
 
 namespace chainps {
@@ -41,7 +43,7 @@ class RestoreSubmission {
   RestoreSubmission& operator=(const RestoreSubmission&) = delete;
   ~RestoreSubmission() {
     if (may_be_submitted_ || !may_have_hold_) return;
-    if (request_.kept_tables) remove_temporary_checkpoint(cluster_, request_.kept_tables->location);
+    if (request_.kept_tables && !has_inherited_tables()) remove_temporary_checkpoint(cluster_, temporary_location_);
     try {
       constexpr Duration kReleaseTimeout = 2s;
       EtcdClient etcd(cluster_, kReleaseTimeout);
@@ -70,7 +72,7 @@ class RestoreSubmission {
       verify_checkpoint();
       check_catalog_entry(etcd);
     }
-    if (options_.select_kept_tables) save_kept_tables();
+    if (options_.select_kept_tables) save_kept_tables(etcd);
     request_.id = generate_random_id();
     find_live_servers();
     wait_for_requested_servers();
@@ -180,14 +182,36 @@ class RestoreSubmission {
     row_counts_ = verifier_->verify_files();
   }
 
-  void save_kept_tables() {
+  /// Returns the location of a checkpoint of the current tables. An unfinished rollback has no tables to save, but its
+  /// own checkpoint has them.
+  std::string locate_kept_tables(EtcdClient& etcd) const {
+    if (!is_restore_unfinished(etcd)) return temporary_location_;
+    const auto stored = read_record<RestoreRequest>(etcd, RestoreRequest::kKey);
+    if (stored.kept_tables && stored.id == decode_stored_map(etcd.read_record(kMapKey)).map.origin.restore_id)
+      return stored.kept_tables->location;
+    throw Error(StatusCode::kConflict,
+                "an unfinished restore has already discarded the queues' positions; omit --skip-data. Nothing has been "
+                "changed");
+  }
+
+  static bool is_restore_unfinished(EtcdClient& etcd) {
+    return read_record<OwnerNumber>(etcd, kOwnersKey) == kOwnerDuringRestore;
+  }
+
+  [[nodiscard]] bool has_inherited_tables() const {
+    return request_.kept_tables && request_.kept_tables->location != temporary_location_;
+  }
+
+  void save_kept_tables(EtcdClient& etcd) {
     request_.skipped_tables = options_.select_kept_tables(request_.tables);
     std::erase_if(request_.tables,
                   [this](const TableRecord& table) { return contains_value(request_.skipped_tables, table.id); });
     CHAINPS_CHECK(may_have_hold_);  // It has the managers remove this checkpoint if the command is interrupted.
-    const Manifest current = write_checkpoint(cluster_, temporary_location_, options_.timeout);
-    KeptTables& kept = request_.kept_tables.emplace(
-        KeptTables{temporary_location_, current.id, static_cast<PartIndex>(current.ranges.size())});
+    const std::string location = locate_kept_tables(etcd);
+    const Manifest current = location == temporary_location_ ? write_checkpoint(cluster_, location, options_.timeout)
+                                                             : find_manifest(cluster_, location, options_.timeout);
+    KeptTables& kept =
+        request_.kept_tables.emplace(KeptTables{location, current.id, static_cast<PartIndex>(current.ranges.size())});
     const std::vector<TableId> kept_ids = options_.select_kept_tables(current.tables);
     for (const TableRecord& table : current.tables) {
       if (!contains_value(kept_ids, table.id)) {
@@ -285,22 +309,42 @@ class RestoreSubmission {
 
   /// Returns 0 for that of the managers' cluster file.
   [[nodiscard]] uint32_t choose_server_count(bool is_in_place) const {
-    if (options_.server_count != 0 || !is_in_place) return options_.server_count;
-    return std::max(count_serving_servers(), cluster_.replica_count);
+    if (options_.server_count != 0) return options_.server_count;
+    if (is_in_place) return std::max(count_serving_servers(), cluster_.replica_count);
+    // The cluster file does not know of drains, so a cluster that still runs keeps its size.
+    const ClusterMap& map = status_.map;
+    const auto is_staying = [&](ServerId server) { return !map.find_server(server)->is_drain_requested; };
+    const auto is_serving = [&](const ServerInfo& server) { return contains_value(map.ring, server.id); };
+    if (std::ranges::none_of(live_servers_, is_serving)) return 0;
+    return std::max<uint32_t>(std::ranges::count_if(map.ring, is_staying), cluster_.replica_count);
   }
 
-  /// The servers get equal shares whatever their limits.
+  /// Invariant: the check uses the placement of the new cluster, because no range moves or splits during the load. That
+  /// placement ignores the servers' limits.
   void check_memory(uint32_t server_count) const {
     server_count = std::max(server_count != 0 ? server_count : cluster_.server_count, count_serving_servers());
     const uint32_t range_count = options_.range_count != 0 ? options_.range_count : cluster_.range_count;
-    const uint64_t share_bytes =
-        estimate_server_bytes(manifest_.tables, row_counts_, server_count, range_count, cluster_.replica_count);
+    std::vector<ServerInfo> servers;
+    std::ranges::copy_if(live_servers_, std::back_inserter(servers),
+                         [this](const auto& info) { return will_serve(info); });
+    while (servers.size() < server_count) servers.push_back({.id = ServerId{generate_random_id()}});
+    for (ServerInfo& server : servers) server.starts_as_spare = false;
+    const ClusterMap map = create_initial_map(servers, range_count, cluster_.replica_count, cluster_.shuffles_tokens);
+    std::map<ServerId, uint64_t> replica_counts;
+    for (const RangeConfig& range : map.ranges) {
+      for (const ServerId member : range.members) ++replica_counts[member];
+    }
+    // Any server may be the fullest, because the order of the ring depends on those that have yet to start.
+    const uint64_t share_bytes = std::ranges::max(replica_counts | std::views::values) *
+                                 estimate_replica_bytes(manifest_.tables, row_counts_, range_count);
     const auto check_limit = [&](uint64_t limit_bytes, const std::string& owner) {
       if (MemoryUsage{share_bytes, limit_bytes}.can_copy_rows()) return;
-      throw_error(StatusCode::kResourceExhausted,
-                  "the checkpoint needs about {} bytes on each of {} servers, but the memory limit of {} is {} bytes: "
-                  "add servers or raise --memory-limit. Nothing has been changed",
-                  share_bytes, server_count, owner, limit_bytes);
+      throw_error(
+          StatusCode::kResourceExhausted,
+          "the checkpoint needs about {} bytes on the fullest of {} servers with {} ranges, but the memory limit "
+          "of {} is {} bytes: add servers, to the smallest failure domain first, or raise --memory-limit or "
+          "--ranges. Nothing has been changed",
+          share_bytes, server_count, range_count, owner, limit_bytes);
     };
     if (options_.memory_limit_bytes != 0) check_limit(options_.memory_limit_bytes, "each");
     for (const ServerStatus& server : status_.servers) {
@@ -315,6 +359,8 @@ class RestoreSubmission {
     if (!try_store_request(etcd, previous_restore_id)) return false;
     if (verifier_) verifier_->check_files_exist();
     verifier_.reset();  // A retry must be quick, or the map might change again.
+    if (has_inherited_tables() && !is_restore_unfinished(etcd))  // Its checkpoint is then removed.
+      throw Error(StatusCode::kConflict, "the earlier rollback has finished meanwhile. Nothing has been changed");
     may_be_submitted_ = true;
     may_be_submitted_ = replace_stored_cluster(etcd, stored_record, map, {});
     if (!may_be_submitted_) return false;

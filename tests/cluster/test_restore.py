@@ -185,7 +185,9 @@ def test_memory_check_counts_the_index_and_admits_a_full_model(namespace_cluster
     cluster.kill_nodes("server-3")  # The ids and values alone would fit on three.
     cluster_id = cluster.get_status()["cluster_id"]
     for options in [["--verify-only"], []]:
-        assert "on each of 3 servers" in get_error("restore", location, "--cluster", cluster.source_file, *options)
+        assert "on the fullest of 3 servers" in get_error(
+            "restore", location, "--cluster", cluster.source_file, *options
+        )
     assert cluster.get_status()["cluster_id"] == cluster_id
 
 
