@@ -60,6 +60,7 @@ class SnapshotSession:
         self._snapshot: _native.Snapshot | None = snapshot
         self._close_reason = "the snapshot is closed"
         self._threads = weakref.WeakSet[threading.Thread]()  # Those that have used the snapshot.
+        self.refusal: str | None = None  # Why no pull may be answered.
         _live_sessions.add(self)
 
     def __getattr__(self, name: str) -> Callable[..., NoReturn]:
@@ -106,7 +107,12 @@ class SnapshotSession:
     def list_tables(self, timeout: float | None) -> list[_SnapshotTable]:
         return [_SnapshotTable(self, name) for name in self.get_snapshot().list_table_names()]
 
+    def check_refusal(self) -> None:
+        if self.refusal is not None:
+            raise ConflictError(self.refusal)
+
     def pull(self, pulls: _Pulls, timeout: float | None) -> None:
+        self.check_refusal()
         self.get_snapshot().pull_rows([(self._get_name(table), ids, output) for table, ids, output in pulls])
 
     def pull_async(self, pulls: _Pulls) -> _CompletedFuture:

@@ -23,7 +23,7 @@ def open_checkpoint(directory: str | os.PathLike[str], *, tables: Iterable[str] 
     """Loads the values of a checkpoint into memory, without its optimizer state.
 
     Args:
-        tables: Loads only these tables, and the tensors of the `Dense` modules with these names. None loads all.
+        tables: Loads only these tables and those named `NAME.*`, such as the tensors of a `Dense`. None loads all.
     """
     return Snapshot(_native.Snapshot.open_checkpoint(*_convert_source(directory, tables)), directory)
 
@@ -71,6 +71,7 @@ class Snapshot(Client):
 
         Other threads may keep pulling. Each pull, and each block of `hold_version`, sees one version, which has only
         whole pushes. If the files cannot be read, or lack a job of `load_job_state`, it raises and the version remains.
+        If a job's objects refuse their state, it raises, and pulls raise ConflictError until a later call succeeds.
         """
         snapshot = self._session.get_snapshot()  # Precedes the locks, which a fork may have left locked.
         self._version_lock.check_unheld()
@@ -92,6 +93,7 @@ class Snapshot(Client):
         """Yields `version`, and makes `apply_deltas` in another thread wait, as a pass with several pulls needs."""
         snapshot = self._session.get_snapshot()
         with self._version_lock.hold_as_reader():
+            self._session.check_refusal()
             yield snapshot.get_version()
 
     def load_job_state(self, name: str, objects: Mapping[str, Any]) -> None:
@@ -119,12 +121,21 @@ class Snapshot(Client):
             )
 
     def _update_modules(self) -> None:
-        for handler in self._rollback_handlers:  # As after a rollback, what was derived from the rows is outdated.
-            handler()
-        self.sync()
-        for name, calls in self._job_objects.items():
-            for objects in calls.values():
-                job_loaders[0](self, name, objects)
+        """Invariant: no pull pairs the rows with the layers of another version."""
+        self._session.refusal = None  # The loaders pull.
+        try:
+            for handler in self._rollback_handlers:  # As after a rollback, what was derived from the rows is outdated.
+                handler()
+            self.sync()
+            for name, calls in self._job_objects.items():
+                for objects in calls.values():
+                    job_loaders[0](self, name, objects)
+        except BaseException as error:
+            self._session.refusal = (
+                f"version {self.version} of {self.location} lacks its local layers, whose load raised {error!r}; "
+                "call apply_deltas() again, or open it with other objects"
+            )
+            raise
         self._are_modules_outdated = False
 
     def _refuse_call(self, *_: object, **_options: object) -> NoReturn:

@@ -9,8 +9,8 @@ namespace chainps {
 namespace {
 
 bool selects_table(const std::string& name, const TableSpec& spec) {
-  return !is_system_table(spec.name) &&
-         (spec.name == name || (!spec.tensor_shape.empty() && spec.name.starts_with(name + ".")));
+  // The matrices of an imported `Dense` are sparse tables.
+  return !is_system_table(spec.name) && (spec.name == name || spec.name.starts_with(name + "."));
 }
 
 }  // namespace

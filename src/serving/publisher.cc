@@ -74,6 +74,10 @@ class Publisher {
       remove_checkpoint();
       if (is_superseded_) throw_error(StatusCode::kConflict, "another publisher is writing to {}", location_);
     }
+    if (options_.version_count != UINT64_MAX && published_count_ < options_.version_count) {
+      throw_error(StatusCode::kCancelled, "interrupted after {} of {} versions", published_count_,
+                  options_.version_count);
+    }
   }
 
  private:

@@ -3,6 +3,7 @@
 import shutil
 
 import numpy as np
+import pytest
 from harness import get_error
 from test_safe_drain import list_checkpoints
 
@@ -48,3 +49,18 @@ def test_a_chain_is_small_restores_exactly_and_needs_its_parents(cluster, tmp_pa
     command = ["checkpoint", "--output", chain / "4", "--cluster", cluster.file, "--parent"]
     assert "lacks files" in get_error(*command, chain / "2")
     assert "the catalog has no checkpoint" in get_error(*command, chain / "other")
+
+
+@pytest.mark.xfail(strict=True, raises=chainps.DataLossError, reason="an increment does not read its parent's files")
+def test_increment_on_a_damaged_parent_is_whole_or_refused(cluster, tmp_path):
+    cluster.start("--replicas", 1, servers=1, ranges=1)
+    with chainps.connect(cluster.file) as client:
+        client.create_table("item", 1).assign(IDS, np.ones((len(IDS), 1), np.float32))
+        client.save_checkpoint(tmp_path / "parent")
+        (path,) = tmp_path.glob("parent/range-*")
+        path.write_bytes(path.read_bytes()[:-8] + bytes(8))
+        try:
+            client.save_checkpoint(tmp_path / "child", parent=tmp_path / "parent")
+        except chainps.Error:
+            return
+    chainps.open_checkpoint(tmp_path / "child")

@@ -305,3 +305,76 @@ def test_publisher_gathers_from_the_servers_own_disks(start_process, reserve_por
             if index == 0:
                 deployment.servers.pop().kill()
     assert not read_manifests(tmp_path / "published")[1]["is_full"]
+
+
+def test_interrupted_publisher_fails_unless_it_has_published_its_count(cluster, start_process, tmp_path):
+    cluster.start(ranges=3)
+    with chainps.connect(cluster.file) as client:
+        client.create_table("item", 2)
+    publisher = start_publisher(cluster, start_process, tmp_path / "published", "--count=1000")
+    publisher.terminate()
+    assert publisher.wait(TIMEOUT_S) == 1
+    assert "of 1000 versions" in publisher.log_file.read_text()
+
+
+def test_export_of_a_module_includes_its_imported_matrices(cluster, tmp_path):
+    cluster.start(ranges=3)
+    with chainps.connect(cluster.file) as client:
+        for name in ("tower.weight", "towers"):
+            client.create_table(name, 2)
+        client.create_tensor("tower.bias", (2,))
+    cluster.run_command("publish", "--output", tmp_path / "published", "--count=1", "--table=tower")
+    tables = chainps.open_export(tmp_path / "published").list_tables()
+    assert sorted(table.name for table in tables) == ["tower.bias", "tower.weight"]
+
+
+class DamagedValueError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=DamagedValueError, reason="safetensors files have no checksums")
+def test_compaction_does_not_copy_a_damaged_value(cluster, start_process, tmp_path):
+    cluster.start("--replicas", 1, servers=1, ranges=1)
+    output = tmp_path / "published"
+    with chainps.connect(cluster.file) as client:
+        client.create_table("item", 1).assign([0], [[12345]])
+    start_publisher(cluster, start_process, output, "--full-interval=5")
+    (path, *_) = sorted(output.glob("*/model.safetensors"))
+    path.write_bytes(path.read_bytes().replace(np.float32(12345).tobytes(), np.float32(7).tobytes()))
+    if len(list(output.glob("*/"))) > 3:
+        pytest.skip("the compaction may have preceded the damage")
+    wait_until(lambda: sum(manifest["is_full"] for manifest in read_manifests(output)) > 1)
+    if chainps.open_export(output).get_table("item").pull([0]).item() != 12345:
+        raise DamagedValueError
+
+
+def test_follower_refuses_pulls_while_it_lacks_the_layers_of_its_rows(cluster, tmp_path):
+    class RefusingTower(torch.nn.Linear):
+        is_refusing = False
+
+        def load_state_dict(self, *arguments, **options):
+            if self.is_refusing:
+                raise ValueError("another shape")
+            return super().load_state_dict(*arguments, **options)
+
+    cluster.start(ranges=3)
+    command = ["publish", "--output", tmp_path / "published", "--count=1", "--job=trainer"]
+    with chainps.connect(cluster.file, "trainer") as client:
+        table = client.create_table("item", 1)
+        job = chainps.torch.resume(client, {"tower": torch.nn.Linear(1, 1)})
+        for _ in job.iterate_batches([0], epoch=0):
+            table.push([0], [[1]])
+        cluster.run_command(*command)
+        follower = chainps.open_export(tmp_path / "published")
+        follower.load_job_state("trainer", {"tower": (tower := RefusingTower(1, 1))})
+        cluster.run_command(*command)
+    tower.is_refusing = True
+    with pytest.raises(Exception, match="another shape"):
+        follower.apply_deltas()
+    with pytest.raises(chainps.ConflictError, match="lacks its local layers"):
+        follower.get_table("item").pull([0])
+    with pytest.raises(chainps.ConflictError, match="lacks its local layers"), follower.hold_version():
+        pass
+    tower.is_refusing = False
+    assert follower.apply_deltas() == 2
+    assert follower.get_table("item").pull([0]).item() != 0
