@@ -254,6 +254,16 @@ void CheckpointCatalog::record_verified(std::span<const CatalogEntry> chain) {
   limit_size();
 }
 
+bool CheckpointCatalog::record_holders(const CatalogEntry& entry, const std::set<std::string>& names) {
+  CatalogEntry* own = find_element(checkpoints, entry.directory, &CatalogEntry::directory);
+  if (own == nullptr || !own->is_saved() || own->id != entry.id) return false;
+  std::set holders = names;
+  holders.insert(own->holders.begin(), own->holders.end());
+  if (!own->holders.empty()) own->holders.assign(holders.begin(), holders.end());
+  limit_size();
+  return true;
+}
+
 void CheckpointCatalog::record_removal(const RemovalOutcome& outcome) {
   const auto entry = std::ranges::find(checkpoints, outcome.target.location, &CatalogEntry::directory);
   if (entry == checkpoints.end() || entry->state != kExpired || entry->id != outcome.target.id) return;

@@ -117,6 +117,8 @@ struct CheckpointCatalog {
   void release_hold(const std::string& directory);
   /// Lists the members of `chain` that are not listed yet, once a restore has verified them.
   void record_verified(std::span<const CatalogEntry> chain);
+  /// Adds `names` to the holders of `entry`, if it lists any. Returns false unless it is still saved.
+  [[nodiscard]] bool record_holders(const CatalogEntry& entry, const std::set<std::string>& names);
   /// Forgets an expired checkpoint whose files are gone, or lists it again if they have a pin.
   void record_removal(const RemovalOutcome& outcome);
   void record_failure(const std::string& directory, const std::string& error);

@@ -41,6 +41,7 @@ class FileKeeper::Job final : private ConnectionHandler {
 
   [[nodiscard]] const KeepFileRequest& get_request() const { return request_; }
   [[nodiscard]] bool has_ended() const { return outcome_.has_value(); }
+  [[nodiscard]] bool is_writing() const { return output_ && !outcome_; }
   [[nodiscard]] bool has_expired() const {
     return outcome_ && keeper_.transport_.get_time() - end_time_ >= kOutcomeLifetime;
   }
@@ -69,9 +70,23 @@ class FileKeeper::Job final : private ConnectionHandler {
       is_own_copy_damaged_ = status.code == StatusCode::kDataLoss;
       reader_ = {};
       byte_count_ = 0;
-      source_ = keeper_.transport_.open_connection(*request_.source, *this);
-      request_bytes();
+      if (request_.min_free_bytes == 0) return start_download();
+      get_output().sync_bytes([this](const Status& sync_status) { check_free_space(sync_status); });
     });
+  }
+
+  /// A sync measures the free space.
+  void check_free_space(const Status& sync_status) {
+    if (!sync_status.is_ok()) return finish_job(sync_status);
+    const uint64_t required_bytes = request_.byte_count + request_.min_free_bytes;
+    if (output_->get_free_bytes() >= required_bytes) return start_download();
+    finish_job(make_status(StatusCode::kResourceExhausted, "a copy of {} needs {} free bytes, but the disk has {}",
+                           file_.get_path(), required_bytes, output_->get_free_bytes()));
+  }
+
+  void start_download() {
+    source_ = keeper_.transport_.open_connection(*request_.source, *this);
+    request_bytes();
   }
 
   void request_bytes() {
@@ -166,6 +181,11 @@ void FileKeeper::handle_request(ConnectionId connection, const KeepFileRequest& 
   }
   if (!job) job = std::make_unique<Job>(*this, request);
   job->add_waiter(connection);
+}
+
+bool FileKeeper::is_downloading(const StoredFile& file) const {
+  const auto job = jobs_.find(file.get_path());
+  return job != jobs_.end() && job->second->is_writing();
 }
 
 void FileKeeper::handle_tick() {

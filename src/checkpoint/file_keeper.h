@@ -18,6 +18,7 @@ class FileKeeper {
   ~FileKeeper();
 
   void handle_request(ConnectionId connection, const KeepFileRequest& request);
+  [[nodiscard]] bool is_downloading(const StoredFile& file) const;
 
  private:
   class Job;

@@ -92,6 +92,9 @@ struct KeepFileRequest {
   uint64_t byte_count = 0;
   uint64_t checksum = 0;           // Of the last record.
   std::optional<Endpoint> source;  // The server to download from, if the own copy is missing or damaged.
+  uint64_t min_free_bytes = 0;     // A download that would leave less fails with kResourceExhausted.
+
+  static constexpr std::array kEarlierFieldCounts = {5, 5, 5, 5};
 
   bool operator==(const KeepFileRequest&) const = default;
 };
@@ -101,8 +104,9 @@ struct FileResponse {
   Status status;
   bool is_done = false;  // Until then, repeat the request.
   std::vector<std::byte> bytes;
-  std::vector<std::string> names;  // ListFilesRequest: the manifest, the pin files and the range files, sorted.
-  uint64_t progress_bytes = 0;     // KeepFileRequest: read or downloaded so far.
+  std::vector<std::string>
+      names;                    // ListFilesRequest: the manifest, the pin files and the finished range files, sorted.
+  uint64_t progress_bytes = 0;  // KeepFileRequest: read or downloaded so far.
 };
 
 }  // namespace chainps

@@ -78,11 +78,14 @@ void CheckpointService::handle_message(ConnectionId connection, const KeepFileRe
 }
 
 void CheckpointService::handle_message(ConnectionId connection, const ListFilesRequest& request) {
-  store_->list_files(request.directory, [this, connection](const Status& status, std::vector<std::string> names) {
-    std::erase_if(names, std::not_fn(is_checkpoint_file_name));
-    const FileResponse response{.status = status, .is_done = true, .names = std::move(names)};
-    context_.transport.send_frame(connection, encode_message(response));
-  });
+  store_->list_files(request.directory,
+                     [this, connection, request](const Status& status, std::vector<std::string> names) {
+                       std::erase_if(names, [&](const std::string& name) {
+                         return !is_checkpoint_file_name(name) || keeper_.is_downloading({request.directory, name});
+                       });
+                       const FileResponse response{.status = status, .is_done = true, .names = std::move(names)};
+                       context_.transport.send_frame(connection, encode_message(response));
+                     });
 }
 
 void CheckpointService::handle_message(ConnectionId connection, const ReadFileRequest& request) {

@@ -3,6 +3,7 @@
 #include "base/containers.h"
 #include "cli/drain.h"
 #include "cli/status_report.h"
+#include "manager/copy_repair_driver.h"
 #include "membership/decision/ring_decision.h"
 
 namespace chainps {
@@ -83,7 +84,8 @@ Json describe_local_nodes(std::vector<LocalNode> nodes, NodeRole role) {
 std::string format_status_json(const StatusReport& report, const Json& additions) {
   const StatusResponse& response = report.response;
   Json document = {{"healthy", response.is_fully_operational()},
-                   {"settled", is_settled(response.map) && list_unreleased_servers(response).empty()},
+                   {"settled", is_settled(response.map) && list_unreleased_servers(response).empty() &&
+                                   !is_repairing_checkpoints(response)},
                    {"cluster_id", format_id(response.map.cluster_id)},
                    {"map_version", response.map.version},
                    {"etcd_error", response.store_status.is_ok() ? Json() : Json(response.store_status.message)},

@@ -23,6 +23,17 @@ CheckpointCatalog CatalogStore::update_catalog(const std::function<void(Checkpoi
   return catalog_;
 }
 
+CheckpointCatalog CatalogStore::get_last_catalog() {
+  const std::scoped_lock lock(mutex_);
+  return catalog_;
+}
+
+void CatalogStore::report_examined_keepers(std::vector<ServerId> keepers) {
+  const std::scoped_lock lock(mutex_);
+  examined_keepers_ = std::move(keepers);
+  report_status();
+}
+
 void CatalogStore::report_handover(uint64_t progress_bytes, std::string error) {
   const std::scoped_lock lock(mutex_);
   handover_bytes_ = progress_bytes;
@@ -37,6 +48,8 @@ void CatalogStore::report_status() {
     latest = {entry->directory, (get_unix_time_s() - entry->unix_time_s) * 1s, entry->cluster_id, entry->map_version};
   CatalogStatus status{catalog_.get_periodic_error(), {}, handover_bytes_, handover_error_};
   for (const ServerRelease& release : catalog_.released_servers) status.released_servers.push_back(release.server);
+  const auto is_local = [](const CatalogEntry& entry) { return entry.is_saved() && !entry.holders.empty(); };
+  if (std::ranges::any_of(catalog_.checkpoints, is_local)) status.examined_keepers = examined_keepers_;
   status_handler_(latest, status);
 }
 

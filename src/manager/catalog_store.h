@@ -23,9 +23,12 @@ class CatalogStore {
   }
   /// Atomically applies `edit`, which must be idempotent. Writes nothing if that changes nothing.
   CheckpointCatalog update_catalog(const std::function<void(CheckpointCatalog&)>& edit);
+  /// Returns the result of the last read or update.
+  CheckpointCatalog get_last_catalog();
 
-  /// Only adds to the status.
+  // These only add to the status.
   void report_handover(uint64_t progress_bytes, std::string error);
+  void report_examined_keepers(std::vector<ServerId> keepers);
 
  private:
   void report_status();
@@ -36,6 +39,7 @@ class CatalogStore {
   CheckpointCatalog catalog_;  // As last read.
   uint64_t handover_bytes_ = 0;
   std::string handover_error_;
+  std::vector<ServerId> examined_keepers_;
 };
 
 }  // namespace chainps

@@ -5,6 +5,7 @@
 #include "etcd/stop_token.h"
 #include "manager/catalog_service.h"
 #include "manager/checkpoint_scheduler.h"
+#include "manager/copy_repair_driver.h"
 #include "manager/etcd_store.h"
 #include "manager/handover_driver.h"
 #include "manager/manager_metrics.h"
@@ -58,6 +59,8 @@ struct ManagerProcess::State {
              {"/targets", "application/json", [this] { return format_scrape_targets(query_status()); }}}),
         checkpoints(options.cluster, catalog.get_store(), std::bind_front(&State::query_status, this)),
         handovers(options.cluster, catalog.get_store(), std::bind_front(&State::query_draining_map, this)),
+        copy_repairs(options.cluster, catalog.get_store(),
+                     [this] { return query_loop(loop, [this] { return node.get_map(); }); }),
         restores(
             options.cluster, generation, std::bind_front(&State::query_unfinished_restore, this),
             [this](const RestoreStatus& status) { loop.post([this, status] { node.set_restore_status(status); }); }) {
@@ -113,6 +116,7 @@ struct ManagerProcess::State {
   HttpServer metrics_server;
   CheckpointScheduler checkpoints;
   HandoverDriver handovers;
+  CopyRepairDriver copy_repairs;
   RestoreDriver restores;
 };
 

@@ -58,6 +58,10 @@ struct CatalogStatus {
   std::vector<ServerId> released_servers;
   uint64_t handover_bytes = 0;  // Grows while the handover makes progress.
   std::string handover_error;
+  /// With checkpoints on the servers' own disks: the servers among which the manager has last completed their copies.
+  std::optional<std::vector<ServerId>> examined_keepers;
+
+  static constexpr std::array kEarlierFieldCounts = {4, 4, 4, 4};
 };
 
 /// A restore that has not finished. See checkpoint/restore_shares.h for its parts.

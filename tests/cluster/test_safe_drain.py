@@ -166,12 +166,15 @@ def test_drain_does_not_wait_for_a_deleted_checkpoint(namespace_cluster):
 def test_drain_waits_for_a_paused_server_only_if_it_has_a_last_copy(namespace_cluster, tmp_path):
     cluster = namespace_cluster
     *names, last_name = start_with_checkpoints(cluster)
-    add_servers(cluster, 3)
+    new_names = add_servers(cluster, 3)
     cluster.pause_nodes(names[0])
     cluster.wait_for_status(lambda status: list_servers(status, "evicted") == names[:1] and status["healthy"])
     cluster.run_command("drain", *names, "--timeout", 30)
     cluster.kill_nodes(*names)
+    cluster.wait_for_status(lambda status: status["settled"])
     cluster.pause_nodes(last_name)
+    for name in new_names:  # They have replaced the copies of the drained servers.
+        shutil.rmtree(cluster.hosts[name].directory / "checkpoints", ignore_errors=True)
     assert "last copy of a checkpoint" in get_error("drain", last_name, "--cluster", cluster.file, "--timeout", 15)
     cluster.resume_nodes(last_name)
     cluster.run_command("drain", last_name, "--timeout", 30)

@@ -1,0 +1,95 @@
+"""A checkpoint on the servers' own disks outlasts the machines that wrote it."""
+
+import shutil
+import signal
+
+import pytest
+from harness import TIMEOUT_S, list_servers, run_chainps, wait_until
+from test_command_outcomes import OWN_DISK
+from test_etcd_members import run_trainer, wipe_directories
+from test_safe_drain import MANUAL_DIRECTORY, add_servers, list_checkpoints
+
+
+class LostCheckpointError(Exception):
+    pass
+
+
+def start_with_checkpoint(cluster, server_count):
+    options = ["--checkpoint-dir", f"{OWN_DISK}/checkpoints", "--checkpoint-interval", 0]
+    cluster.start(*options, servers=server_count, ranges=server_count, thread_count=1)
+    run_trainer(cluster, 5)
+    cluster.run_command("checkpoint", "--output", MANUAL_DIRECTORY)
+    return list(cluster.servers)
+
+
+def check_checkpoint(cluster):
+    try:
+        run_chainps("restore", MANUAL_DIRECTORY, "--verify-only", "--cluster", cluster.source_file)
+    except AssertionError as error:
+        raise LostCheckpointError from error
+
+
+def count_copies(cluster):
+    """Returns the least number of copies of a range."""
+    ranges = [path.name.split("-")[2] for path in cluster.directory.glob("*/checkpoints/manual/range-*")]
+    return min(map(ranges.count, ranges))
+
+
+def test_checkpoint_survives_the_loss_of_all_disks_of_a_range(namespace_cluster):
+    cluster = namespace_cluster
+    start_with_checkpoint(cluster, 5)
+    wait_until(lambda: count_copies(cluster) >= 4)
+    cluster.wait_for_status(lambda status: status["settled"])
+    cluster.kill_nodes(*cluster.get_chain())
+    check_checkpoint(cluster)
+
+
+def test_checkpoint_survives_the_replacement_of_three_servers_without_drains(namespace_cluster):
+    cluster = namespace_cluster
+    for name in start_with_checkpoint(cluster, 3):
+        cluster.kill_nodes(name)
+        shutil.rmtree(cluster.hosts[name].directory / "checkpoints")
+        (new_name,) = add_servers(cluster, 1)
+        cluster.wait_for_status(lambda status: status["healthy"] and status["settled"])
+        wait_until(lambda: count_copies(cluster) == 3)
+        assert new_name in list_checkpoints(cluster)[0]["holders"]
+    check_checkpoint(cluster)
+
+
+def test_further_copy_leaves_space_for_later_checkpoints(namespace_cluster):
+    cluster = namespace_cluster
+    names = start_with_checkpoint(cluster, 3)
+    byte_count = list_checkpoints(cluster)[0]["bytes"]
+    host = cluster.hosts[name := cluster.add_server(thread_count=1)]
+    (host.directory / "checkpoints").mkdir()
+    host.run_command("mount", "-t", "tmpfs", "-o", f"size={byte_count}", "tmpfs", host.directory / "checkpoints")
+    cluster.kill_nodes(names[0])
+    cluster.start_nodes(name)
+    wait_until(lambda: any("free bytes, but the disk has" in cluster.read_log(node) for node in cluster.managers))
+    cluster.wait_for_status(lambda status: status["healthy"] and status["settled"])
+
+
+@pytest.mark.xfail(strict=True, raises=LostCheckpointError, reason="the servers do not refill the catalog")
+def test_drain_after_a_wipe_of_etcd_hands_over_the_checkpoints(namespace_cluster):
+    cluster = namespace_cluster
+    names = start_with_checkpoint(cluster, 3)
+    cluster.kill_nodes(*cluster.managers)
+    wipe_directories(cluster, *cluster.managers)
+    cluster.start_nodes(*cluster.managers)
+    cluster.wait_until_ready()
+    add_servers(cluster, 3)
+    cluster.run_command("drain", *names)
+    cluster.kill_nodes(*names)
+    check_checkpoint(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=LostCheckpointError, reason="the grace period ends the handover")
+def test_server_does_not_exit_with_success_while_it_has_the_last_copy(namespace_cluster):
+    cluster = namespace_cluster
+    names = start_with_checkpoint(cluster, 3)
+    for name in add_servers(cluster, 3):  # A blocked directory stands for a disk that is too slow.
+        (cluster.hosts[name].directory / "checkpoints").touch()
+    cluster.signal_nodes(signal.SIGTERM, *names)
+    cluster.wait_for_status(lambda status: not set(names) & set(list_servers(status, "serving")))
+    if not any([cluster.processes[name].wait(TIMEOUT_S) for name in names]):  # noqa: C419 - it waits for all.
+        check_checkpoint(cluster)
