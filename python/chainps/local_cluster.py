@@ -4,6 +4,7 @@ import concurrent.futures
 import json
 import os
 import shutil
+import signal
 import subprocess
 import tempfile
 import threading
@@ -159,7 +160,7 @@ class _Launcher:
         with self._lock:
             if self.has_ended:
                 return None
-            self._process.terminate()
+            self._process.send_signal(signal.SIGINT)  # SIGTERM would cut a long checkpoint short.
             event, log = _read_event(self._process, "stop_failed")
             if event is not None:
                 return 1, event["error"]

@@ -81,8 +81,10 @@ ServerOptions& configure_server_command(CLI::App& command) {
   add_grace_option("--drain-timeout", kStopReserve,
                    fmt::format("The same as a --grace-period that is {} s longer", kStopReserve / 1s));
   command.callback([cluster_file, options, grace_period] {
+    std::signal(SIGINT, SIG_DFL);  // A shell's background job inherits SIG_IGN, which would discard a stop request.
     options->cluster = ClusterFile::read(*cluster_file);
     check_checkpoint_directory(options->cluster);
+    options->cluster.cached_secret = options->cluster.read_credentials().secret;
     const TerminationSignals signals;
     options->on_stop_request = [] { kill(getpid(), SIGINT); };
     // One step of 2,000 workers that are due at once, or that a failover has stalled, is about 50 MiB per server. The

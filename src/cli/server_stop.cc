@@ -42,13 +42,22 @@ class StopDrain {
     enforce_limits();
     throw_if_ended();
     const std::jthread watcher = start_watcher();
-    drain_servers(cluster, {.action = ServerAction::kDrainForRestart, .servers = {process_.get_id()}},
-                  {.manager_call = kStopCallTimeout, .progress = Duration::max()},
-                  [this](const StatusResponse& status) {
-                    enforce_limits();
-                    throw_if_ended();
-                    check_progress(status);
-                  });
+    const auto check_status = [this](const StatusResponse& status) {
+      enforce_limits();
+      throw_if_ended();
+      check_progress(status);
+    };
+    // A request times out during an outage of etcd. Only the status tells that from managers that have stopped.
+    for (Duration timeout = kStopCallTimeout;; timeout = kStopCallTimeout / 2) {
+      check_status(fetch_status(cluster, timeout));
+      try {
+        return drain_servers(cluster, {.action = ServerAction::kDrainForRestart, .servers = {process_.get_id()}},
+                             {.manager_call = kStopCallTimeout, .progress = Duration::max()}, check_status);
+      } catch (const Error& error) {
+        if (error.get_code() != StatusCode::kTimeout) throw;
+        write_warning("the drain is delayed: {}", error.what());
+      }
+    }
   }
 
  private:
@@ -165,8 +174,8 @@ void stop_server_on_signal(ServerProcess& process, const ClusterFile& cluster, c
     write_log("draining before the exit; a second signal skips the drain");
     try {
       StopDrain(process, signals, grace_period).wait_for_completion(cluster);
-    } catch (const Error& error) {
-      write_warning("stopping without a complete drain: {}", error.get_status().message);
+    } catch (const std::exception& error) {
+      write_warning("stopping without a complete drain: {}", error.what());
     }
   }
   if (!process.saves_replicas()) return write_warning("exiting without saving, because of --no-save");

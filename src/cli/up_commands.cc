@@ -20,6 +20,10 @@
 namespace chainps {
 namespace {
 
+/// How long a checkpoint may delay the saves after any signal but a single SIGINT. `docker stop` sends SIGKILL after
+/// 10 s, and schedulers after about 30 s.
+constexpr Duration kSignalledCheckpointTimeout = 5s;
+
 struct UpArguments {
   std::string data_directory;
   LocalClusterOptions options{.is_temporary = false, .is_launcher_dedicated = true};
@@ -71,9 +75,18 @@ void report_stop(const StopOutcome& outcome, bool prints_json = false) {
 void stop_on_signal(LocalCluster& cluster, bool prints_json) {
   std::optional<StopOutcome> outcome;
   while (!outcome) {
-    TerminationSignals().wait_for_signal();
+    const TerminationSignals signals;
+    TimePoint deadline = TimePoint::max();
+    const auto start_countdown = [&] {
+      deadline = std::min(deadline, TimePoint::clock::now() + kSignalledCheckpointTimeout);
+    };
+    if (signals.wait_for_signal() != SIGINT) start_countdown();
+    const auto is_urgent = [&] {
+      if (signals.has_pending_signal()) start_countdown();
+      return TimePoint::clock::now() >= deadline;
+    };
     try {
-      outcome = cluster.stop();
+      outcome = cluster.stop({.is_urgent = is_urgent});
     } catch (const std::exception& error) {
       write_error("{}", error.what());
       if (prints_json) print_json_line({{"event", "stop_failed"}, {"error", error.what()}});

@@ -31,9 +31,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalClusterOptions, server_coun
                                                 allows_unsaved_model, is_detached, is_launcher_dedicated,
                                                 failure_domain_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterRecord, format_version, options, phase, pending_checkpoint,
-                                                boot_id, directory_id, nodes, is_copy, has_recovery_backup)
+                                                boot_id, directory_id, nodes, is_copy, has_recovery_backup,
+                                                directory_path)
 
 constexpr const char* kRecordFileName = "processes.json";
+constexpr const char* kLockFileName = "processes.lock";
 constexpr const char* kLauncherKey = "owner";
 
 std::optional<ClusterRecord> ClusterRecord::read(const std::filesystem::path& data_directory) {
@@ -53,11 +55,13 @@ std::optional<ClusterRecord> ClusterRecord::read(const std::filesystem::path& da
   }
 }
 
-FileDescriptor ClusterRecord::lock(const std::filesystem::path& data_directory) {
-  FileDescriptor directory = open_file(data_directory, O_RDONLY | O_DIRECTORY);
-  if (TEMP_FAILURE_RETRY(flock(directory.get(), LOCK_EX)) != 0)
+RecordLock ClusterRecord::lock(const std::filesystem::path& data_directory) {
+  RecordLock lock{open_file(data_directory / kLockFileName, O_RDWR | O_CREAT, kPrivateFileMode),
+                  open_file(data_directory, O_RDONLY | O_DIRECTORY)};
+  if (TEMP_FAILURE_RETRY(flock(lock.file.get(), LOCK_EX)) != 0)
     throw_errno("cannot lock '{}'", data_directory.string());
-  return directory;
+  flock(lock.directory.get(), LOCK_EX | LOCK_NB);
+  return lock;
 }
 
 void ClusterRecord::write(const std::filesystem::path& data_directory) const {

@@ -63,6 +63,11 @@ enum class ClusterPhase {
   kLost,  // Only from a migration: an earlier release has deleted the nodes of a crashed cluster.
 };
 
+struct RecordLock {
+  FileDescriptor file;       // Only the owner can open it, so no other user can block a stop.
+  FileDescriptor directory;  // The launcher of a cluster that 0.4.0 or an earlier release has started waits for this.
+};
+
 /// The processes of a local cluster, as stored in its data directory.
 struct ClusterRecord {
   uint32_t format_version = 0;  // Of the release that has started the processes.
@@ -71,6 +76,7 @@ struct ClusterRecord {
   std::filesystem::path pending_checkpoint;  // In kEmpty and kLost. Absolute, or relative to the data directory.
   std::string boot_id;                       // The process ids are valid only until the machine restarts.
   std::string directory_id;                  // Of the data directory that the processes were started in.
+  std::filesystem::path directory_path;      // Where its addresses and its secret were last used.
   ProcessId launcher;                        // The process that started the cluster, and holds its port reservations.
   std::vector<LocalNode> nodes;              // Empty until their addresses have been chosen.
   bool is_copy = false;              // The catalog may list checkpoints that belong to the original of this directory.
@@ -79,7 +85,7 @@ struct ClusterRecord {
   /// Returns nothing if no cluster was ever started in `data_directory`.
   static std::optional<ClusterRecord> read(const std::filesystem::path& data_directory);
   /// Blocks other writers, in any process, until the result is closed.
-  [[nodiscard]] static FileDescriptor lock(const std::filesystem::path& data_directory);
+  [[nodiscard]] static RecordLock lock(const std::filesystem::path& data_directory);
   void write(const std::filesystem::path& data_directory) const;
 
   /// Whether the nodes may have pushes that must be kept.

@@ -1,6 +1,8 @@
 #include "launcher/cluster_stop.h"
 
+#include <fcntl.h>
 #include <sys/statvfs.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -23,6 +25,8 @@ namespace fs = std::filesystem;
 constexpr Duration kSignalledTimeout = 8s;
 constexpr Duration kDownTimeout = 30s;
 constexpr Duration kStatusTimeout = 1s;
+constexpr const char* kStopReserveName = "stop.reserve";
+constexpr uint64_t kStopReserveBytes = 16 * kMiB;
 
 /// Whether a checkpoint must wait for processes that have ended or are stopping. They may end at any time, as a
 /// scheduler signals all processes of a job.
@@ -80,20 +84,23 @@ bool is_restore_waiting(const ClusterFile& cluster) try {
 void check_space_for_saves(const fs::path& data_directory, const ClusterFile& cluster, const ClusterRecord& record) {
   uint64_t required_bytes = kMiB;  // For maps and stop markers.
   uint64_t replaced_bytes = 0;
+  uint64_t file_count = 1;
   try {
     for (const ServerStatus& server : fetch_status(cluster, kStatusTimeout).servers) {
       if (!server.is_reachable || find_element(record.nodes, server.info.name, &LocalNode::name) == nullptr) continue;
       if (server.stop_phase != StopPhase::kRunning || record.options.durability == Durability::kDisk) continue;
       for (const ReplicaReport& replica : server.replicas) required_bytes += replica.state_bytes;
+      file_count += server.replicas.size();
       for (const auto& entry : fs::directory_iterator(cluster.servers_directory / server.info.name))
-        if (entry.path().extension() == ".snapshot") replaced_bytes += entry.file_size();
+        if (entry.path().extension() == ".snapshot" || entry.path().extension() == ".reserve")
+          replaced_bytes += entry.file_size();
     }
   } catch (const std::exception&) {
     required_bytes = kMiB;
   }
   struct statvfs disk{};
   if (statvfs(data_directory.c_str(), &disk) != 0 || disk.f_blocks == 0) return;
-  const uint64_t free_bytes = disk.f_files > 0 && disk.f_favail == 0 ? 0 : disk.f_bavail * disk.f_frsize;
+  const uint64_t free_bytes = disk.f_files > 0 && disk.f_favail < file_count ? 0 : disk.f_bavail * disk.f_frsize;
   if (free_bytes >= kMiB && free_bytes + replaced_bytes >= required_bytes) return;
   throw_error(StatusCode::kIoError, "No space left on device: the servers' saves need {} bytes in {:?}", required_bytes,
               data_directory.native());
@@ -146,8 +153,18 @@ fs::path take_checkpoint(const ClusterFile& cluster, const fs::path& directory, 
   return path;
 }
 
-StopOutcome save_model(const fs::path& data_directory, ClusterRecord& record, const fs::path& output_directory,
+void reserve_stop_space(const fs::path& data_directory) {
+  const FileDescriptor file(
+      open((data_directory / kStopReserveName).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, kPrivateFileMode));
+  if (fallocate(file.get(), 0, 0, kStopReserveBytes) != 0) release_stop_space(data_directory);
+}
+
+void release_stop_space(const fs::path& data_directory) { unlink((data_directory / kStopReserveName).c_str()); }
+
+StopOutcome save_model(const fs::path& data_directory, ClusterRecord& record, const StopOptions& options,
                        std::span<const ServerExit> server_exits) {
+  const fs::path& output_directory = options.output_directory;
+  const auto is_urgent = [&] { return options.is_urgent && options.is_urgent(); };
   const bool is_started = record.phase == ClusterPhase::kStarting || record.phase == ClusterPhase::kStarted;
   StopOutcome outcome;
   std::string checkpoint_error = "it was not running";
@@ -157,10 +174,12 @@ StopOutcome save_model(const fs::path& data_directory, ClusterRecord& record, co
     const bool is_launcher = record.launcher == get_current_process();
     const Duration timeout = is_launcher ? kSignalledTimeout : kDownTimeout;
     for (const LocalNode& node : record.nodes) send_signal(node.process, SIGCONT);
+    std::error_code space_error;
+    if (fs::space(data_directory, space_error).available < kStopReserveBytes) release_stop_space(data_directory);
     if (!is_launcher) restart_required_nodes(data_directory, cluster, record);
     try {
       outcome.checkpoint = take_checkpoint(cluster, output_directory, timeout,
-                                           [&] { return lacks_nodes_for_checkpoint(cluster, record); });
+                                           [&] { return is_urgent() || lacks_nodes_for_checkpoint(cluster, record); });
     } catch (const Error& error) {
       // A disk that refuses a checkpoint may refuse the saves too, and a stopping server takes no other checkpoint. So
       // `down` lets the user decide. A signal may be followed by SIGKILL, which only the saves survive.
@@ -173,7 +192,7 @@ StopOutcome save_model(const fs::path& data_directory, ClusterRecord& record, co
                     "down' can also write to another directory with --output, or delete the model with --discard",
                     error.what());
       }
-      checkpoint_error = error.what();
+      checkpoint_error = is_urgent() ? "after a signal, the saves could not wait for it" : error.what();
     }
     std::string_view consequence;
     try {

@@ -14,6 +14,8 @@ namespace chainps {
 struct StopOptions {
   std::filesystem::path output_directory;  // Of the checkpoint. Empty: it is the next periodic one.
   bool discards_model = false;             // Saves nothing, and makes the next start begin empty.
+  /// Optional, and polled on another thread. Once it returns true, the saves no longer wait for the checkpoint.
+  std::function<bool()> is_urgent;
 };
 
 struct StopOutcome {
@@ -33,9 +35,13 @@ struct ServerExit {
 std::filesystem::path take_checkpoint(const ClusterFile& cluster, const std::filesystem::path& directory,
                                       Duration timeout, const std::function<bool()>& is_cancelled);
 
+/// Holds the space that a stop needs on a full disk for etcd, the logs and the record. Best effort.
+void reserve_stop_space(const std::filesystem::path& data_directory);
+void release_stop_space(const std::filesystem::path& data_directory);
+
 /// Takes a checkpoint, and then stops the servers unless the cluster is temporary. Sets `record.phase` to kStopped if
 /// they have saved the model. Throws if the cluster must keep running. Needs the lock of the data directory.
-StopOutcome save_model(const std::filesystem::path& data_directory, ClusterRecord& record,
-                       const std::filesystem::path& output_directory, std::span<const ServerExit> server_exits);
+StopOutcome save_model(const std::filesystem::path& data_directory, ClusterRecord& record, const StopOptions& options,
+                       std::span<const ServerExit> server_exits);
 
 }  // namespace chainps

@@ -47,7 +47,7 @@ std::jthread supervise_etcd_members(const std::filesystem::path& data_directory,
                                                          : sleep_unless_stopped(stop_token, kEtcdRestartDelay))) {
         continue;
       }
-      const FileDescriptor lock = ClusterRecord::lock(data_directory);
+      const RecordLock lock = ClusterRecord::lock(data_directory);
       record = read_supervised_record(data_directory);
       if (!record || record->nodes.at(index).process != member.process || !may_restart()) continue;
       kill_nodes({&member, 1});

@@ -122,7 +122,7 @@ LocalCluster::~LocalCluster() {
     if (launched_record_.launcher != get_current_process()) return;  // This is a forked child.
     follow_renamed_directory();
     if (try_end_nodes_without_record()) return;
-    const FileDescriptor lock = ClusterRecord::lock(data_directory_);
+    const RecordLock lock = ClusterRecord::lock(data_directory_);
     ClusterRecord record = read_own_record(data_directory_);
     if (record.launcher == launched_record_.launcher) end_nodes(record, record.phase);
   } catch (const std::exception& error) {
@@ -140,7 +140,7 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
   const fs::path& directory = cluster.data_directory_;
   fs::create_directories(directory);
   cluster.launched_directory_ = open_file(directory, O_PATH);
-  const FileDescriptor lock = ClusterRecord::lock(directory);
+  const RecordLock lock = ClusterRecord::lock(directory);
   const std::optional<ClusterRecord> previous = take_over_directory(directory);
   ClusterRecord& record = cluster.launched_record_ = previous.value_or(ClusterRecord{});
   clear_foreign_processes(directory, record);
@@ -181,7 +181,9 @@ LocalCluster LocalCluster::start(const fs::path& data_directory, const LocalClus
     cluster.start_nodes(cluster.get_cluster_file_path(), monitor, replaces_model);
     record.phase = ClusterPhase::kStarted;
     record.write(directory);
+    reserve_stop_space(directory);
     cluster.etcd_supervision_ = supervise_etcd_members(directory, options.is_detached);
+    finalize_own_upgrade(cluster_file);
     wait_for_all_managers(cluster_file);
   } catch (const std::exception&) {
     // The new options may be the cause, so the next start must not inherit them.
@@ -266,6 +268,7 @@ void LocalCluster::start_nodes(const fs::path& cluster_file, StartMonitor& monit
 
 void LocalCluster::end_nodes(ClusterRecord& record, ClusterPhase phase) const {
   if (record.options.is_temporary) phase = ClusterPhase::kEmpty;
+  release_stop_space(data_directory_);
   if (phase != ClusterPhase::kEmpty) stop_own_servers(record);
   kill_all_nodes(data_directory_, record);
   if (phase == ClusterPhase::kEmpty && record.pending_checkpoint.empty()) {
@@ -302,12 +305,12 @@ StopOutcome LocalCluster::stop(const StopOptions& options) {
   ClusterRecord record = read_own_record(data_directory_, foreign);
   ProcessId launcher;
   if (record.phase != ClusterPhase::kStarted) launcher = ask_launcher_to_stop(record);  // A start holds the lock.
-  FileDescriptor lock = ClusterRecord::lock(data_directory_);
+  RecordLock lock = ClusterRecord::lock(data_directory_);
   record = read_own_record(data_directory_, foreign);
   StopOutcome outcome;
   if (!launched_directory_ || record.launcher == get_current_process()) {  // Otherwise another process has stopped it.
     check_nodes_controllable(data_directory_, record);
-    if (!options.discards_model) outcome = save_model(data_directory_, record, options.output_directory, server_exits_);
+    if (!options.discards_model) outcome = save_model(data_directory_, record, options, server_exits_);
     if (options.discards_model) {
       record.pending_checkpoint.clear();
       record.has_recovery_backup = false;
@@ -380,7 +383,7 @@ ClusterRecord LocalCluster::read_started_record() const {
 }
 
 LocalNode LocalCluster::restart_node(std::string_view name) {
-  const FileDescriptor lock = ClusterRecord::lock(data_directory_);
+  const RecordLock lock = ClusterRecord::lock(data_directory_);
   ClusterRecord record = read_started_record();
   LocalNode& node = get_recorded_node(record, name);
   kill_nodes({&node, 1});
@@ -389,7 +392,7 @@ LocalNode LocalCluster::restart_node(std::string_view name) {
 }
 
 LocalNode LocalCluster::add_server(bool is_spare) {
-  const FileDescriptor lock = ClusterRecord::lock(data_directory_);
+  const RecordLock lock = ClusterRecord::lock(data_directory_);
   ClusterRecord record = read_started_record();
   ++(is_spare ? record.options.spare_count : record.options.server_count);
   ClusterFile cluster = ClusterFile::read(get_cluster_file_path());

@@ -8,8 +8,18 @@
 #include "os/resources.h"
 
 namespace chainps {
+namespace {
 
 namespace fs = std::filesystem;
+
+/// False after a move, even to another file system, and for a backup that has taken the place of its original.
+bool has_original_directory(const fs::path& data_directory, const ClusterRecord& record) {
+  std::error_code error;
+  return !record.directory_path.empty() && exists(record.directory_path / kClusterFileName, error) &&
+         !equivalent(record.directory_path, data_directory, error);
+}
+
+}  // namespace
 
 ClusterFile NodePlanner::plan_cluster(const fs::path& data_directory, ClusterRecord& record) {
   const fs::path path = data_directory / kClusterFileName;
@@ -26,11 +36,23 @@ ClusterFile NodePlanner::plan_cluster(const fs::path& data_directory, ClusterRec
   cluster.checkpoint_interval_s = options.is_temporary ? 0 : options.checkpoint_interval_s;
   cluster.checkpoint_retention = options.checkpoint_retention;
 
+  // Invariant: a copy is another cluster, which the original's workers and commands must not reach.
+  const bool is_beside_original = has_original_directory(data_directory, record);
+  if (is_beside_original) {
+    for (LocalNode& node : record.nodes) node.address = node.metrics_address = {};
+    if (cluster.secret_file.parent_path() == data_directory) remove(cluster.secret_file);
+  }
+  record.directory_path = data_directory;
+
   reservations_.clear();
   const auto try_reserve = std::bind_front(&NodePlanner::try_reserve_address, this);
-  if (cluster.managers.empty() || !exists(cluster.etcd_key_file) ||
+  if (is_beside_original || cluster.managers.empty() || !exists(cluster.etcd_key_file) ||
       !std::ranges::all_of(cluster.managers, try_reserve) || !std::ranges::all_of(cluster.etcd_peers, try_reserve) ||
       !std::ranges::all_of(cluster.etcd_endpoints, try_reserve)) {
+    if (!cluster.managers.empty() && record.has_model()) {
+      write_warning("{}, so it moves to new addresses; renew any copy of its cluster file",
+                    is_beside_original ? "the cluster is a copy of another" : "a port of the cluster is in use");
+    }
     choose_control_addresses(data_directory, cluster);
   }
   cluster.write(path);
@@ -81,10 +103,7 @@ void NodePlanner::choose_control_addresses(const fs::path& data_directory, Clust
     members[index] = {reserve_address(), reserve_address()};
     cluster.managers.push_back(reserve_address());
   }
-  if (!directories.empty()) {
-    write_warning("a port of the cluster is in use, so it moves to new addresses; renew any copy of its cluster file");
-    directories.erase(directories.begin());
-  }
+  if (!directories.empty()) directories.erase(directories.begin());
   for (const auto& [position, directory] : directories) directory.set_data_aside();
   configure_etcd(members, data_directory / kEtcdDirectoryName, cluster);
 }

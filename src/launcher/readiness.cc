@@ -20,15 +20,6 @@ constexpr Duration kMissingFilesTimeout = 20s;
 /// Per server, and far more than an idle one reads.
 constexpr uint64_t kMinProgressBytes = 8 * kMiB;
 
-Status check_etcd_voters(const ClusterFile& cluster) try {
-  const auto members = EtcdMembership(cluster, cluster.etcd_peers.size() - 1).list_members();
-  const size_t voter_count = std::ranges::count(members, false, &EtcdMembership::Member::is_learner);
-  if (voter_count >= cluster.etcd_peers.size()) return {};
-  return make_status(StatusCode::kUnavailable, "only {} etcd members vote", voter_count);
-} catch (const Error& error) {
-  return error.get_status();
-}
-
 uint64_t count_server_read_bytes(const std::vector<LocalNode>& nodes) {
   uint64_t total_bytes = 0;
   for (const LocalNode& node : nodes)
@@ -99,6 +90,26 @@ void wait_for_success(const StartMonitor& monitor, const std::function<Status()>
 }
 
 }  // namespace
+
+Status check_etcd_voters(const ClusterFile& cluster) try {
+  const auto members = EtcdMembership(cluster, cluster.etcd_peers.size() - 1).list_members();
+  const size_t voter_count = std::ranges::count(members, false, &EtcdMembership::Member::is_learner);
+  if (voter_count >= cluster.etcd_peers.size()) return {};
+  return make_status(StatusCode::kUnavailable, "only {} etcd members vote", voter_count);
+} catch (const Error& error) {
+  return error.get_status();
+}
+
+void finalize_own_upgrade(const ClusterFile& cluster) try {
+  constexpr Duration kFinalizationTimeout = 10s;
+  const StatusResponse status = fetch_status(cluster, kFinalizationTimeout);
+  if (status.map.active_version >= status.protocol_version) return;
+  const ServerActionRequest request{.action = ServerAction::kFinalizeUpgrade,
+                                    .protocol_version = status.protocol_version};
+  call_manager<ServerActionResponse>(cluster, request, kFinalizationTimeout);
+} catch (const Error& error) {
+  write_warning("the cluster keeps its earlier protocol version until 'chainps upgrade --finalize': {}", error.what());
+}
 
 void StartMonitor::check_nodes() const {
   if (is_interrupted()) throw_error(StatusCode::kCancelled, "the start was interrupted");

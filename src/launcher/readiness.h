@@ -34,4 +34,10 @@ struct StartMonitor {
 /// because the cluster already serves workers.
 void wait_for_all_managers(const ClusterFile& cluster);
 
+/// Returns an error until every member of a cluster's own etcd votes. The failure of one could stall it until then.
+Status check_etcd_voters(const ClusterFile& cluster);
+
+/// Activates the managers' protocol version in a cluster whose nodes the caller has all started. Only warns on failure.
+void finalize_own_upgrade(const ClusterFile& cluster);
+
 }  // namespace chainps

@@ -92,6 +92,8 @@ void stop_all_servers(const ClusterFile& cluster, Duration timeout) {
   for (const RangeConfig& range : map.ranges) {
     const bool has_saved_member = std::ranges::any_of(range.members, std::bind_front(&ClusterMap::is_stopped, &map));
     if (has_saved_member || may_be_rebuilt(map, range)) continue;
+    // The stop may have interrupted a rebuild from files, which the next start repeats.
+    if (map.durability == Durability::kDisk && may_be_recovered(map, range, {})) continue;
     throw_error(StatusCode::kDataLoss,
                 "the reachable servers have stopped, but they lack a current replica of range {}; see 'chainps status'",
                 to_underlying(range.id));

@@ -123,7 +123,7 @@ bool ClusterFile::is_shared_location(std::string_view location) const {
 }
 
 Credentials ClusterFile::read_credentials() const {
-  return {.secret = read_secret_file(secret_file), .encryption = encryption};
+  return {.secret = cached_secret ? *cached_secret : read_secret_file(secret_file), .encryption = encryption};
 }
 
 void ClusterFile::write(const Path& path) const {

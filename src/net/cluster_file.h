@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -59,6 +60,8 @@ struct ClusterFile {
   /// of the bytes. There is none by default, because a restore reads the whole chain, and a damaged file breaks all
   /// that follow it. Set it if few rows change per interval. See journal/incremental-checkpoints.md.
   uint32_t checkpoint_increments = 0;
+  /// No key. If set, read_credentials() returns it, and so works after the disk of `secret_file` has failed.
+  std::optional<Secret> cached_secret;
 
   /// The result has absolute paths. Throws an Error that names the file, the key and the value.
   static ClusterFile read(const std::filesystem::path& path);

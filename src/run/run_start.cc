@@ -13,6 +13,7 @@
 #include "checkpoint/catalog.h"
 #include "client/blocking_calls.h"
 #include "etcd/configuration.h"
+#include "launcher/readiness.h"
 #include "manager/etcd_records.h"
 #include "manager/manager_process.h"
 #include "manager/restore.h"
@@ -115,22 +116,39 @@ bool awaits_missing_files(const StatusResponse& status, uint32_t server_count) {
 }
 
 /// Returns the existing checkpoints whose training no restore has discarded, the latest first.
-std::vector<std::string> list_checkpoints(const fs::path& run_directory) {
-  const auto catalog = read_record_file<CheckpointCatalog>(run_directory / kCatalogName);
-  std::vector<std::string> locations;
-  const auto add_location = [&](std::string location) {
-    if (location.empty()) return;
-    if (!is_object_location(location) && !fs::exists(location)) {
-      location = run_directory / "checkpoints" / fs::path(location).filename();  // The run may have been moved.
-      if (!fs::exists(location)) return;
+std::vector<CatalogEntry> list_checkpoints(const fs::path& run_directory) {
+  auto catalog = read_record_file<CheckpointCatalog>(run_directory / kCatalogName);
+  catalog.add_latest_entry();
+  std::vector<CatalogEntry> entries;
+  for (CatalogEntry entry : std::views::reverse(catalog.checkpoints)) {
+    const bool is_latest = entry.directory == catalog.latest_directory;
+    if (!entry.is_saved() || (entry.is_undone && !is_latest)) continue;
+    if (!is_object_location(entry.directory) && !fs::exists(entry.directory)) {
+      entry.directory =
+          run_directory / "checkpoints" / fs::path(entry.directory).filename();  // The run may have been moved.
+      if (!fs::exists(entry.directory)) continue;
     }
-    if (!contains_value(locations, location)) locations.push_back(std::move(location));
-  };
-  add_location(catalog.latest_directory);
-  for (const CatalogEntry& entry : std::views::reverse(catalog.checkpoints)) {
-    if (entry.is_saved() && !entry.is_undone) add_location(entry.directory);
+    entries.insert(is_latest ? entries.begin() : entries.end(), std::move(entry));
   }
-  return locations;
+  return entries;
+}
+
+/// Whether the running servers have the last map in which a push was acknowledged, although some of their directories
+/// lack a stop marker. An epoch with fewer than replica_count participants stores its map before it acknowledges, and
+/// any other has a participant on a directory whose processes have all stopped, and so stored their maps.
+bool has_latest_map(const StatusResponse& status) {
+  const std::vector<ServerInfo> running_servers = status.list_reachable_servers();
+  const auto has_directory = [&](const ServerRecord& record) {
+    const auto has_files = [&](const ServerInfo& server) { return server.has_files_of(record.info); };
+    return !status.map.is_available(record.info.id) || std::ranges::any_of(running_servers, has_files);
+  };
+  const auto follows_crash = [](const ServerInfo& server) {
+    return std::ranges::any_of(server.predecessors,
+                               [&](ServerId id) { return !contains_value(server.stopped_predecessors, id); });
+  };
+  return status.map.durability == Durability::kMemory && !status.map.ranges.empty() &&
+         std::ranges::all_of(status.map.servers, has_directory) &&
+         std::ranges::count_if(running_servers, follows_crash) < status.map.replica_count;
 }
 
 /// Whether the latest checkpoint began in a later map than any that the servers have stored, and so after their saves.
@@ -336,30 +354,33 @@ Status RunStart::wait_until_serving(StatusResponse& status) const {
 
 void RunStart::check_rollback(const std::string& reason, bool may_accept_data_loss) const {
   if (record_.cluster_id == ClusterId{}) return;
-  const std::vector<std::string> locations = list_checkpoints(options_.run_directory);
-  if (!locations.empty() && options_.allows_rollback) return;
+  const std::vector<CatalogEntry> entries = list_checkpoints(options_.run_directory);
+  if (!entries.empty() && options_.allows_rollback) return;
   throw_error(
       StatusCode::kDataLoss, "the servers' files in {:?} lack the model: {}\n{}{}", options_.run_directory.native(),
       reason,
       may_accept_data_loss
           ? "If only some servers have crashed, add --accept-data-loss to continue from the saves of the others.\n"
           : "",
-      locations.empty()
-          ? "The run has no checkpoint. To start again from an empty model, choose another --run-dir."
-          : fmt::format("To continue from {:?}, without any later pushes, add --allow-rollback.", locations.front()));
+      entries.empty() ? "The run has no checkpoint. To start again from an empty model, choose another --run-dir."
+                      : fmt::format("To continue from {:?}, without any later pushes, add --allow-rollback.",
+                                    entries.front().directory));
 }
 
 void RunStart::replace_model(const std::string& reason) const {
   RestoreOptions restore{.server_count = cluster_.server_count, .assumes_stopped = true};
   if (record_.cluster_id == ClusterId{}) return void(request_restore(cluster_, restore));
-  for (const std::string& location : list_checkpoints(options_.run_directory)) {
+  for (const CatalogEntry& entry : list_checkpoints(options_.run_directory)) {
+    const std::string& location = entry.directory;
     write_warning("rolling back to {:?}, because the servers' files lack the model: {}", location, reason);
     restore.location = location;
+    restore.expected_id = entry.id;  // Another program may have reused the path.
     try {
       return void(request_restore(cluster_, restore));
     } catch (const Error& error) {
       // Any other error may pass, and is no reason to discard more pushes.
-      if (error.get_code() != StatusCode::kNotFound && error.get_code() != StatusCode::kDataLoss) throw;
+      const StatusCode code = error.get_code();
+      if (code != StatusCode::kNotFound && code != StatusCode::kDataLoss && code != StatusCode::kConflict) throw;
       write_warning("cannot restore {:?}: {}", location, error.what());
     }
   }
@@ -371,12 +392,14 @@ bool RunStart::remove_crashed_servers(const StatusResponse& status) const {
   ServerActionRequest request{.action = ServerAction::kRemove, .accepts_data_loss = true};
   const std::vector<ServerInfo> running_servers = status.list_reachable_servers();
   for (const ServerRecord& record : status.map.servers) {
-    const auto has_data = [&](const ServerInfo& server) { return server.has_data_of(record.info); };
+    const auto has_data = [&](const ServerInfo& server) {
+      return options_.accepts_data_loss ? server.has_data_of(record.info) : server.has_promises_of(record.info);
+    };
     if (!status.map.is_removed(record.info.id) && std::ranges::none_of(running_servers, has_data))
       request.servers.push_back(record.info.id);
   }
   if (request.servers.empty()) return false;
-  write_warning("accepting the loss of what only servers [{}] held", status.map.format_names(request.servers));
+  write_warning("continuing without what only the crashed servers [{}] held", status.map.format_names(request.servers));
   call_manager<ServerActionResponse>(cluster_, request, kRecoveryTimeout);
   return true;
 }
@@ -391,7 +414,8 @@ void RunStart::wait_for_model() {
   } else if (!result.is_ok() && is_checkpoint_newer(options_.run_directory, status)) {
     result.message = "they are older than the latest checkpoint";
     are_saves_usable = false;
-  } else if (!result.is_ok() && options_.accepts_data_loss && remove_crashed_servers(status)) {
+  } else if (!result.is_ok() && (options_.accepts_data_loss || has_latest_map(status)) &&
+             remove_crashed_servers(status)) {
     result = wait_until_serving(status = {});
   }
   if (!result.is_ok()) {
@@ -399,6 +423,10 @@ void RunStart::wait_for_model() {
     replace_model(result.message);
     throw_if_error(wait_until_serving(status));
   }
+  for (const TimePoint deadline = TimePoint::clock::now() + kNodeStartTimeout;
+       !check_etcd_voters(cluster_).is_ok() && TimePoint::clock::now() < deadline; pause_())
+    check_tasks();
+  finalize_own_upgrade(cluster_);
   record_ = {status.map.cluster_id, record_.start_count + 1};
   for (uint32_t index = 0; index < cluster_.server_count; ++index) {
     create_parent_directories(get_record_path(cluster_, index));  // A cluster can serve before all servers run.

@@ -32,8 +32,10 @@ dev_t read_device(fs::path path) {
   return status.st_dev;
 }
 
+/// With memory durability, the managers take one after each restart from files, whatever the interval.
 bool has_periodic_checkpoints_on(dev_t device, const ClusterFile& cluster) {
-  return cluster.checkpoint_interval_s > 0 && !is_object_location(cluster.checkpoint_directory.native()) &&
+  return (cluster.checkpoint_interval_s > 0 || cluster.durability == Durability::kMemory) &&
+         !is_object_location(cluster.checkpoint_directory.native()) &&
          read_device(cluster.checkpoint_directory) == device;
 }
 
@@ -186,10 +188,10 @@ uint64_t Capacity::update_limits(const DiskDemand& demand) {
 uint64_t Capacity::hold_space(const DiskDemand& demand) {
   if (is_saving_) return 0;
   const uint64_t held_bytes = reserve_file_.get_byte_count();
-  // The headroom covers the frames' headers and the pending pushes, and spares most polls a change of the file.
-  const uint64_t headroom_bytes = demand.unsaved_bytes / 32 + 256 * kKiB;
-  const uint64_t required_bytes =
-      demand.has_unsaved_replica ? demand.unsaved_bytes + headroom_bytes : demand.unsaved_bytes;
+  // The addition is for the frames' headers and the pending pushes.
+  const uint64_t required_bytes = demand.unsaved_bytes + demand.unsaved_bytes / 32 + 256 * kKiB;
+  const uint64_t headroom_bytes =
+      std::max<uint64_t>(demand.unsaved_bytes / 32, kMiB);  // For the growth until the next poll.
   const uint64_t free_bytes = read_available_bytes(directory_);
   // etcd may share the disk, and exits when that is full.
   const uint64_t margin_bytes = std::min<uint64_t>(256 * kMiB, available_bytes_ / 20);

@@ -43,25 +43,50 @@ def wait_for_reserve_files(cluster, byte_count):
             wait_until(lambda path=path: path.exists() and path.stat().st_blocks * 512 >= byte_count)
 
 
-@pytest.mark.parametrize("thread_count", [1, 6])
-def test_sigkill_after_a_third_of_the_saves_loses_no_push(namespace_cluster, monkeypatch, thread_count):
-    cluster = namespace_cluster
+def start_with_write_limit(cluster, monkeypatch, model_fraction, thread_count=1):
+    """Each of three servers blocks once it has written `model_fraction` of the rows. The managers are left paused."""
     configure_nodes(cluster, "--checkpoint-interval=0", servers=3, ranges=6, thread_count=thread_count)
     cluster.start_nodes(*cluster.managers)
     with monkeypatch.context() as patch:
         set_disk_delays(patch)
-        patch.setenv("CHAINPS_WRITE_LIMIT_BYTES", str(int(0.4 * MODEL_BYTES)))
+        patch.setenv("CHAINPS_WRITE_LIMIT_BYTES", str(int(model_fraction * MODEL_BYTES)))
         cluster.start_nodes(*cluster.servers)
     cluster.wait_until_ready()
     with chainps.connect(cluster.file) as client:
-        client.create_table("item", DIM)
-    wait_until_settled(cluster)
-    # Without managers no range begins to sync, which would use up the limit or take the place of a marker.
-    with chainps.connect(cluster.file) as client:
-        table = client.get_table("item")
+        table = client.create_table("item", DIM)
+        wait_until_settled(cluster)
+        # Without managers no range begins to sync, which would use up the limit or take the place of a marker.
         cluster.pause_nodes(*cluster.managers)
         for ids in np.array_split(IDS, 20):
             table.assign(ids, np.ones((len(ids), DIM), np.float32))
+
+
+def restart_and_check_rows(cluster):
+    """Raises DataLossError if a range is reported lost."""
+    cluster.resume_nodes(*cluster.managers)
+    old_pids = {process.pid for process in cluster.processes.values()}
+    cluster.start_nodes(*cluster.servers)
+
+    def is_decided(status):
+        new_servers = [server for server in status["servers"] if server["pid"] not in old_pids]
+        is_reading = any("reading" in (entry["stall_reason"] or "") for entry in status["ranges"])
+        is_lost = any(entry["lost"] for entry in status["ranges"]) and not is_reading
+        return [server["state"] for server in new_servers] == ["serving"] * 3 and (status["healthy"] or is_lost)
+
+    if not cluster.wait_for_status(is_decided)["healthy"]:
+        raise chainps.DataLossError("a range is lost")
+    check_rows(cluster)
+
+
+def wait_for_snapshot_files(cluster, names, file_count):
+    for name in names:
+        wait_until(lambda name=name: len(list(cluster.get_data_directory(name).glob("*.snapshot"))) >= file_count)
+
+
+@pytest.mark.parametrize("thread_count", [1, 6])
+def test_sigkill_after_a_third_of_the_saves_loses_no_push(namespace_cluster, monkeypatch, thread_count):
+    cluster = namespace_cluster
+    start_with_write_limit(cluster, monkeypatch, 0.4, thread_count)
     cluster.signal_nodes(signal.SIGTERM, *cluster.servers)
     for name in cluster.servers:
         wait_until(lambda name=name: count_listed_snapshots(cluster.get_data_directory(name)) == 2)
@@ -69,6 +94,40 @@ def test_sigkill_after_a_third_of_the_saves_loses_no_push(namespace_cluster, mon
     cluster.resume_nodes(*cluster.managers)
     cluster.start_nodes(*cluster.servers)
     check_rows(cluster)
+
+
+def crash_pair_during_its_snapshots(cluster, file_count):
+    cluster.kill_nodes(cluster.servers[0])
+    cluster.resume_nodes(*cluster.managers)
+    wait_for_snapshot_files(cluster, cluster.servers[1:], file_count)
+    cluster.kill_nodes(*cluster.servers[1:])
+
+
+def test_members_of_a_pair_begin_with_the_snapshots_of_different_ranges(namespace_cluster, monkeypatch):
+    cluster = namespace_cluster
+    start_with_write_limit(cluster, monkeypatch, 0.75)
+    crash_pair_during_its_snapshots(cluster, file_count=6)
+    cluster.start_nodes(*cluster.servers)
+    cluster.wait_for_status(lambda status: status["healthy"])
+    check_rows(cluster)
+
+
+@pytest.mark.xfail(reason="the earlier pushes were only in three memories", raises=chainps.DataLossError)
+def test_pair_that_crashes_before_its_first_snapshots_loses_no_push(namespace_cluster, monkeypatch):
+    cluster = namespace_cluster
+    start_with_write_limit(cluster, monkeypatch, 0.05)
+    crash_pair_during_its_snapshots(cluster, file_count=1)
+    restart_and_check_rows(cluster)
+
+
+@pytest.mark.xfail(reason="no save runs ahead of the signal", raises=chainps.DataLossError)
+def test_sigkill_before_one_copy_is_written_loses_no_push(namespace_cluster, monkeypatch):
+    cluster = namespace_cluster
+    start_with_write_limit(cluster, monkeypatch, 0.05)
+    cluster.signal_nodes(signal.SIGTERM, *cluster.servers)
+    wait_for_snapshot_files(cluster, cluster.servers, 1)
+    cluster.kill_nodes(*cluster.servers)
+    restart_and_check_rows(cluster)
 
 
 def test_another_program_cannot_take_the_space_of_the_save(namespace_cluster):
@@ -126,3 +185,21 @@ def test_repair_uses_a_full_disk_and_status_reports_the_missing_space(namespace_
     cluster.hosts[full_name].run_command("rm", cluster.get_data_directory(full_name) / "filler")
     cluster.wait_for_status(lambda status: status["healthy"])
     check_rows(cluster)
+
+
+def test_memory_limit_allows_for_the_checkpoints_of_restarts_without_periodic_ones(namespace_cluster):
+    cluster = namespace_cluster
+    directory = cluster.directory / "disk"
+    directory.mkdir()
+    configure_nodes(cluster, "--checkpoint-dir", directory / "checkpoints", "--checkpoint-interval=0", ranges=6)
+    for name in cluster.servers:
+        cluster.hosts[name].run_command("mount", "-t", "tmpfs", "-o", "size=120M", "none", directory)
+        cluster.node_commands[name].append(f"--data-dir={directory / 'data'}")
+    start_and_create_table(cluster)
+    ids = fill_to_limit(cluster)
+    for value in range(2, 4):
+        stop_servers(cluster, signal.SIGINT, cluster.servers)
+        cluster.start_nodes(*cluster.servers)
+        assign_rows(cluster, ids, value)
+        cluster.wait_for_status(lambda status: status["healthy"] and not status["awaits_checkpoint"])
+    check_rows(cluster, ids, 3)

@@ -486,32 +486,8 @@ def test_down_fails_if_it_writes_no_output(cluster, tmp_path):
     assert "wrote nothing" in run_down(cluster, "--output", tmp_path / "other", expect_success=False).stderr
 
 
-def grow_etcd_database(cluster):
-    """At its steady size it reuses its pages, so that etcd survives a full disk."""
-    for _ in range(300):
-        chainps.connect(cluster.file).close()
-
-
-def test_down_on_a_full_disk_succeeds_or_leaves_a_serving_cluster(namespace_cluster, tmp_path):
-    cluster = Cluster(tmp_path / "small")
-    cluster.data_directory.mkdir()
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=600m", "tmpfs", cluster.data_directory], check=True)
-    try:
-        cluster.start()
-        push_row(cluster)
-        grow_etcd_database(cluster)
-        subprocess.run(["dd", "if=/dev/zero", f"of={cluster.data_directory}/filler", "bs=1M"], capture_output=True)
-        command = ["chainps", "down", "--data-dir", cluster.data_directory, "--output", tmp_path / "final"]
-        if subprocess.run(command, capture_output=True, timeout=120).returncode != 0:
-            (cluster.data_directory / "filler").unlink()
-            chainps.connect(cluster.file, timeout=10).close()
-    finally:
-        kill_processes(list_pids(cluster.data_directory))
-        subprocess.run(["umount", "--lazy", cluster.data_directory], check=True)
-
-
-@pytest.mark.parametrize("resource", ["blocks", "inodes"])
-def test_down_on_a_full_disk_writes_its_output_and_reports_no_success(namespace_cluster, tmp_path, resource):
+@contextlib.contextmanager
+def start_on_small_disk(tmp_path):
     cluster = Cluster(tmp_path / "small")
     cluster.data_directory.mkdir()
     subprocess.run(
@@ -520,24 +496,40 @@ def test_down_on_a_full_disk_writes_its_output_and_reports_no_success(namespace_
     try:
         cluster.start()
         push_row(cluster)
-        grow_etcd_database(cluster)
-        if resource == "blocks":
-            subprocess.run(["dd", "if=/dev/zero", f"of={cluster.data_directory}/filler", "bs=1M"], capture_output=True)
-        else:
-            with pytest.raises(OSError, match="No space left"):
-                for index in range(1001):
-                    (cluster.data_directory / f"filler-{index}").touch()
-        error = get_error("down", "--data-dir", cluster.data_directory, "--output", tmp_path / "final")
-        assert "No space left" in error and str(tmp_path / "final") in error
-        for path in cluster.data_directory.glob("filler*"):
-            path.unlink()
-        for arguments in ([], ["--restore", tmp_path / "final"]):
-            cluster.stop()
-            cluster.start(*arguments)
-            assert push_row(cluster) == 2
+        wait_until(lambda: len(list(cluster.data_directory.glob("servers/*/save.reserve"))) == 3)
+        yield cluster
     finally:
         kill_processes(list_pids(cluster.data_directory))
         subprocess.run(["umount", "--lazy", cluster.data_directory], check=True)
+
+
+def check_save_and_output(cluster, output_directory):
+    for path in cluster.data_directory.glob("filler*"):
+        path.unlink()
+    for arguments in ([], ["--restore", output_directory]):
+        cluster.stop()
+        cluster.start(*arguments)
+        assert push_row(cluster) == 2
+
+
+@pytest.mark.parametrize("has_etcd_exited", [False, True])
+def test_down_with_output_works_on_a_full_data_directory(namespace_cluster, tmp_path, has_etcd_exited):
+    with start_on_small_disk(tmp_path) as cluster:
+        if has_etcd_exited:
+            cluster.control_nodes("kill", "etcd-0", "etcd-1")
+        subprocess.run(["dd", "if=/dev/zero", f"of={cluster.data_directory}/filler", "bs=1M"], capture_output=True)
+        cluster.stop("--output", tmp_path / "final")
+        check_save_and_output(cluster, tmp_path / "final")
+
+
+def test_down_without_free_inodes_writes_its_output_and_reports_no_success(namespace_cluster, tmp_path):
+    with start_on_small_disk(tmp_path) as cluster:
+        with pytest.raises(OSError, match="No space left"):
+            for index in range(1001):
+                (cluster.data_directory / f"filler-{index}").touch()
+        error = run_down(cluster, "--output", tmp_path / "final", expect_success=False).stderr.splitlines()[-1]
+        assert "No space left" in error and str(tmp_path / "final") in error
+        check_save_and_output(cluster, tmp_path / "final")
 
 
 def test_printed_restore_command_works_in_a_moved_directory_with_the_same_options(cluster, tmp_path):

@@ -117,14 +117,15 @@ def test_worker_gets_its_arguments_unchanged_and_no_older_copy_of_the_servers(jo
     assert f'rolling back to "{job.run_directory}' in job.tasks[0].log_file.read_text()
 
 
-def test_job_continues_from_the_saves_after_a_crash_of_one_host_during_the_stop(job):
+@pytest.mark.parametrize("options", [[], ["--accept-data-loss"]])
+def test_job_continues_from_the_saves_after_a_crash_of_one_host_during_the_stop(job, options):
     job.train([1, 2])
     job.wait_until_healthy()
     kill_processes([job.tasks[0].pid])  # It has two of the three servers, and two managers.
     job.tasks[1].terminate()
     wait_until(lambda: re.search(r"(?m) stopped$", (job.run_directory / "attempts/1/server-1.log").read_text()))
     kill_processes(list_pids(job.directory))
-    job.train([1, 2, 3], "--accept-data-loss")
+    job.train([1, 2, 3], *options)
     assert [job.list_lost_step_counts(rank) for rank in range(2)] == [[0], [0]]
 
 

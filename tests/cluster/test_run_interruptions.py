@@ -72,12 +72,13 @@ def test_checkpoint_that_a_worker_saves_at_a_preemption_is_listed(job):
     assert b"at-preemption" in (job.run_directory / "checkpoints.record").read_bytes()
 
 
-def test_rollback_skips_checkpoints_that_are_deleted_or_damaged(job):
+def test_rollback_skips_checkpoints_that_are_deleted_damaged_or_replaced(job):
     job.train([1])
-    (intact, saved_step), (damaged, _), (deleted, _) = (save_checkpoint(job, name) for name in "abc")
+    (intact, saved_step), (damaged, _), (replaced, _), (deleted, _) = (save_checkpoint(job, name) for name in "abcd")
     job.crash_tasks()
     shutil.rmtree(job.run_directory / "servers")
-    shutil.rmtree(deleted)
+    shutil.rmtree(replaced)
+    deleted.rename(replaced)
     next(damaged.glob("range-*")).write_bytes(b"damaged")
     job.train([1], "--allow-rollback")
     assert f'rolling back to "{intact}"' in job.tasks[0].log_file.read_text()
