@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from counting_workers import check_counts, run_workers, wait_for_steps
-from harness import read_cluster_file, read_metrics, wait_until
+from harness import list_servers, read_cluster_file, read_metrics, wait_until
 
 
 class ExternalEtcd:
@@ -79,8 +79,7 @@ def test_status_and_metrics_report_an_etcd_that_refuses_writes(namespace_cluster
     wait_until(list_availability, all)
 
 
-def test_managers_detect_a_snapshot_restore_that_keeps_the_cluster_id(namespace_cluster, etcd, tmp_path):
-    cluster = namespace_cluster
+def restore_snapshot_while_managers_are_down(cluster, etcd, tmp_path):
     cluster.configure_nodes("--etcd", etcd.URL)
     cluster.start_nodes(*cluster.node_commands)
     cluster.wait_for_status(lambda status: status["healthy"])
@@ -91,6 +90,21 @@ def test_managers_detect_a_snapshot_restore_that_keeps_the_cluster_id(namespace_
     shutil.rmtree(etcd.data_directory)
     etcd.run_etcdctl("snapshot", "restore", tmp_path / "snapshot", "--data-dir", etcd.data_directory)
     etcd.restart()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="other requests raise the Raft index, and the term repeats")
+def test_managers_detect_a_snapshot_restore_after_other_requests(namespace_cluster, etcd, tmp_path):
+    cluster = namespace_cluster
+    restore_snapshot_while_managers_are_down(cluster, etcd, tmp_path)
+    etcd.host.run_command("sh", "-ec", f"for _ in $(seq 100); do etcdctl --endpoints={etcd.URL} lease grant 600; done")
+    cluster.start_nodes(*cluster.managers)
+    status = cluster.wait_for_status(lambda status: list_servers(status, "evicted") or "[server-0]" in str(status))
+    assert "waiting for servers [server-0]" in (status["etcd_error"] or "")
+
+
+def test_managers_detect_a_snapshot_restore_that_keeps_the_cluster_id(namespace_cluster, etcd, tmp_path):
+    cluster = namespace_cluster
+    restore_snapshot_while_managers_are_down(cluster, etcd, tmp_path)
     cluster.start_nodes(*cluster.managers)
     wait_for_etcd_error(cluster, "waiting for servers [server-0]")
     cluster.resume_nodes("server-0")

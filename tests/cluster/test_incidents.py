@@ -104,3 +104,17 @@ def test_servers_export_the_steps_and_latencies_of_workers(cluster):
     assert sum_server_samples(cluster, "chainps_worker_pull_seconds_count") == 1
     assert 2 <= push_count <= sum_server_samples(cluster, push_count_metric)
     assert count_slow_samples(cluster, "chainps_worker_push_seconds") >= 1
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="no setting hides them yet")
+def test_metrics_show_no_worker_id_by_default(cluster):
+    cluster.start()
+    with chainps.connect(cluster.file, worker_id="private") as client:
+        table = client.create_table("item", 1)
+
+        def push_and_count_reported_pushes():
+            table.push([1], [[1]])
+            return sum_server_samples(cluster, "chainps_worker_push_seconds_count")
+
+        wait_until(push_and_count_reported_pushes)
+        assert sum_server_samples(cluster, 'chainps_worker_last_step{worker="private"}') == 0

@@ -1,7 +1,10 @@
 """With `max_pending_steps`, a loop runs on while the servers are paused, and applies each step once."""
 
 import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 import torch
 from server_pause import pause_servers
@@ -132,3 +135,23 @@ def test_push_with_nan_takes_one_default_step(cluster, table, name, max_pending_
                     with contextlib.suppress(chainps.InvalidArgumentError):
                         client.push({table: ([batch], [[float("nan") if batch == 2 else -1, 0]])})
     assert table.pull(range(6))[:, 0].tolist() == [1, 1, 0, 1, 1, 1]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="pulls that are in flight together are not ordered")
+def test_prefetched_pull_is_never_older_than_the_one_before_it(cluster, client, name):
+    table, stop_event = client.create_table(name, 256, chainps.SGD(1)), threading.Event()
+    ids = np.arange(100_000)  # Several windows, the last of which has the last id.
+
+    def push_until_stopped():
+        with cluster.connect() as other:
+            while not stop_event.is_set():
+                other.push({table: (ids[-1:], -np.ones((1, 256)))})
+
+    with ThreadPoolExecutor() as executor:
+        executor.submit(push_until_stopped)
+        try:
+            for _ in range(100):
+                first, second = table.pull_async(ids), table.pull_async(ids[-1:])
+                assert first.result()[-1, 0] <= second.result()[0, 0]
+        finally:
+            stop_event.set()

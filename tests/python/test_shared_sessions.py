@@ -304,3 +304,14 @@ def test_gradient_that_one_rank_refuses_fails_the_step_of_all(ranks, table):
     run_on_ranks(lambda rank: rank.push(update), ranks)  # Two ranks repeat their gradient, and one does not.
     assert read_rows(table, [1]) == [[3, 3]]
     assert [rank.last_step for rank in ranks] == [2] * RANK_COUNT
+
+
+@pytest.mark.xfail(raises=chainps.ConflictError, reason="only the rank with equal data takes its push for a retry")
+def test_default_steps_stay_equal_after_a_failure(ranks, client, name):
+    dropped_table = client.create_table(name, 1)
+    client.drop_table(name)
+    updates = [{dropped_table: ([0], [[1]])}, {}, {}]
+    for rank_updates in (updates, [{}] * RANK_COUNT):
+        with contextlib.suppress(chainps.NotFoundError):
+            run_on_ranks(lambda pair: pair[0].push(pair[1]), list(zip(ranks, rank_updates, strict=True)))
+    assert [rank.last_step for rank in ranks] == [2] * RANK_COUNT
