@@ -20,6 +20,7 @@ time out. Unless its first push after the backward pass is a step of all its tab
 
 **Loads.** Another such check found that a slower rank's last push was applied to the rows that rank 0 had just loaded. A load now waits like a read. After the client's timeout it
 logs a warning and continues, because it may be the rollback of a step that the other rank has omitted. See `test_load_follows_the_push_of_a_slower_rank`.
+An independent, model-run check of the documented limits noted that a late push then changed the loaded rows, so it now raises, except inside `overwrite_server_rows()`.
 
 **Regressions.** A second check found two. The client kept a destroyed group's store alive, so a second `init_process_group` failed; it now has a weak reference to the group
 (`test_client_releases_the_store_of_a_destroyed_group`). Another thread's push could store an outdated report, so reads timed out; a lock now orders the reports

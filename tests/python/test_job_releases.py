@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 from job_of_version_0_3.write_checkpoint import train_model
+from job_of_version_0_4 import write_checkpoint as version_0_4
 from job_support import read_counts
 from test_job_progress import count_batches
 
@@ -40,3 +41,10 @@ def test_job_that_version_0_3_saved_continues_at_the_interrupted_write():
                 assert JobStore(client.get_table("chainps.job/trainer-0")).version == version
                 weights = train_model(client, stop_position)
     assert weights == [[10.5] * 6, [1.75] * 6, [3] * 6]
+
+
+def test_jobs_over_loaders_that_version_0_4_saved_train_every_epoch():
+    with restore_cluster("job_of_version_0_4") as cluster:
+        for name in version_0_4.STOP_POSITIONS:
+            with cluster.connect(name) as client:
+                assert version_0_4.train_model(client, name) == [[13] * 4, [3] * 4], name

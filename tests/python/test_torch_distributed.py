@@ -1,5 +1,6 @@
 """Compares chainps.torch with torch.nn under DistributedDataParallel. Two processes run every test."""
 
+import contextlib
 import copy
 import datetime
 import functools
@@ -1033,8 +1034,12 @@ def load_before_the_step_of_a_rank(anonymous_client, rank, name, is_step_omitted
             client._timeout = 0.1
         if rank == 0 or not is_step_omitted:
             Optimizer(embedding).step()
+        if rank == 0 and is_step_omitted:
+            with pytest.raises(TimeoutError, match="could change the loaded rows"):
+                embedding.load_state_dict({"weight": torch.full((1, 1), 7.0)})
         if rank == 0:
-            embedding.load_state_dict({"weight": torch.full((1, 1), 7.0)})
+            with chainps.torch.overwrite_server_rows() if is_step_omitted else contextlib.nullcontext():
+                embedding.load_state_dict({"weight": torch.full((1, 1), 7.0)})
         return read_rows_of_all_ranks(embedding.table, [0])
 
 

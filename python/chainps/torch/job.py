@@ -140,7 +140,7 @@ class Job:
         self._previous_epoch: int | None = None  # Of the last call of iterate_batches.
         self._is_first_call = self._is_before_position = bool(state)
         self._has_finished_unit = self._is_committing = False
-        self.is_new, self._first_save_count = not state, record.save_count
+        self.is_new = not state
         self.epoch = self._first_epoch = record.epoch
         self.batch_index = record.next_batch_index * record.batching.get("accumulation_steps", 1)
         self.is_repeat, self.is_padding, self.is_step_due = False, False, True
@@ -155,7 +155,7 @@ class Job:
             self._discard_gradients()
         client._resumed_jobs.add(JOB_PREFIX + self.name)
         if not state and (previous_job := self._gate.job) is not None and previous_job.name != self.name:
-            record.predecessors = {previous_job.name: previous_job.save_count}
+            record.predecessors = {previous_job.name: previous_job.epoch}
         self._gate.trained_table_ids |= {*record.pushed_table_ids, *record.table_ids.values()}
         self._gate.load_recorders[self.name] = self._final_saver.record_load
         client._check_push_outside_batch = admit_push_outside_batch
@@ -411,8 +411,8 @@ class Job:
         if self._is_before_position and (names := self._objects.list_changed_entries()):
             raise ConflictError(
                 f"the program has changed {names[0]} again after epoch {self.epoch} of job {self.name!r}, and has then "
-                f"omitted the saved run_once({self._record.position_key!r}), as early stopping may; make that change "
-                "inside job.run_once()"
+                f"omitted the saved run_once({self._record.position_key!r}), as early stopping may; to continue, call "
+                "that key before the loop and begin with job.epoch + 1. In a new job, make that change in run_once()"
             )
 
     def _check_data(self, epoch: int, batches: EpochBatches | Stream) -> None:
@@ -446,11 +446,11 @@ class Job:
             name, record = table_name.removeprefix(JOB_PREFIX), records[table_name]
             if {*record.table_ids.values(), *record.pushed_table_ids}.isdisjoint(t._native.get_id() for t in tables):
                 continue
-            if record.predecessors.get(self.name) == self._record.save_count and not self.is_new:
+            if record.predecessors.get(self.name) == self.epoch and not self.is_new:
                 raise ConflictError(
                     f"job {name!r} has followed epoch {self.epoch} of job {self.name!r}, and would discard the local "
-                    "training of a later one; make the decision to stop in job.run_once(), or iterate inside "
-                    "`with chainps.torch.keep_server_rows()`"
+                    "training of a later one; end this loop at that epoch, and in a new job decide to stop in "
+                    "job.run_once(). To train anyway, iterate inside `with chainps.torch.keep_server_rows()`"
                 )
             if self.is_new and self._has_default_name and any(s.worker_ids[0] == name for s in record.schedules):
                 raise ConflictError(
@@ -469,7 +469,7 @@ class Job:
         may_conflict = (
             (self._has_default_name and not record.schedules)
             if self.is_new
-            else record.save_count == self._first_save_count
+            else self.epoch == self._first_epoch
         )
         if may_conflict and not is_begun and self._ranks.rank == 0 and not is_keeping_rows():
             self._check_other_jobs()
@@ -733,7 +733,7 @@ class Job:
             self._client._close_errors.pop(self.name, None)
             self._client._close_handlers[:] = [h for h in self._client._close_handlers if not self._is_own_check(h)]
         self._gate.job = JobStatus(
-            self.name, has_save, self._is_before_position, self._record.save_count, self._accepts_differences
+            self.name, has_save, self._is_before_position, self.epoch, self._accepts_differences
         )
         if has_save:
             modules = filter(_has_local_parameters, self._objects.by_key.values())

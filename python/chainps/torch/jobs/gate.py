@@ -22,7 +22,7 @@ class JobStatus:
     name: str
     has_save: bool
     is_before_position: bool  # Whether the program is repeating code that has preceded the last save.
-    save_count: int
+    epoch: int
     accepts_differences: bool  # Whether it was resumed inside `keep_server_rows`.
 
 

@@ -119,7 +119,7 @@ class JobRecord:
     pushed_table_ids: list[int] = dataclasses.field(default_factory=list)
     predecessors: dict[str, int] = dataclasses.field(
         default_factory=dict
-    )  # The client's last job and its `save_count`.
+    )  # The client's last job and its epoch.
 
     @classmethod
     def decode(cls, content: bytes) -> Self:

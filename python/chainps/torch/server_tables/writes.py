@@ -13,6 +13,7 @@ from chainps._arguments import convert_timeout
 from chainps.client import Client
 from chainps.errors import ConflictError
 from chainps.table import Rows, Table
+from chainps.torch.load_policy import is_overwriting_rows
 from chainps.torch.ranks import await_rank_pushes, forget_rank_pushes
 from chainps.torch.server_tables.reads import split_requests
 
@@ -56,6 +57,9 @@ def load_once(table: Table, load: Callable[[], None]) -> None:
     try:
         await_rank_pushes(table.client)
     except TimeoutError as error:  # The load may be the rollback of a step that another rank has failed or omitted.
+        if not is_overwriting_rows():
+            error.args = (f"{error}, and that push could change the loaded rows; load inside overwrite_server_rows()",)
+            raise
         logging.getLogger("chainps").warning("loading %r although %s", table.name, error)
         forget_rank_pushes(table.client)
     if (window := table.client._get_push_window()) is None:
