@@ -4,7 +4,7 @@ The manual listed eight mistakes that "no library can detect". An independent, m
 
 | Mistake | Rule now | What remains, and why |
 |---|---|---|
-| Other pretrained values | The signature has a checksum of `from_pretrained`'s operand | `copy_(torch.randn(...))` and `copy_(file)` are the same call, and the first must restart. Signatures of 0.4.0 have no checksum. |
+| Other pretrained values | The signature has checksums of 64 rows of `from_pretrained`'s operand, of which a quarter must match | One checksum of all rows refused the restart of a program with random rows for unknown words. `copy_(torch.randn(...))` and `copy_(file)` are the same call, and the first must restart. Signatures of 0.4.0 have no checksum. |
 | Another split or order | The record has checksums of 32 items, or of a `Subset`'s indices | Reading a custom dataset may be random, or open a file before the workers fork. A complete epoch is not compared, because resampling per epoch is correct. |
 | `run_once` sets an attribute | Public scalars of the modules are compared | Globals and closures |
 | The program's own average | Without DDP, `copy_` of an ordinary tensor into a gradient is refused | Nothing. It also refuses an edit through a buffer, which an earlier attempt had tried to keep. |
@@ -12,6 +12,8 @@ The manual listed eight mistakes that "no library can detect". An independent, m
 | The same name and tables | None | It is exactly a restart |
 | A new rate before a scheduler's step | None | See restart-rules.md |
 | A crash during a swap | The restart raises before the second overwrite | The trained values are lost; see below |
+
+A second check found that the items' checksums made sparse batches dense, and included tensors that objects cache at their first use. Both are fixed.
 
 Refusing every push outside the batches was tried first. It broke the tests that store results, or train another model with the same client.
 

@@ -79,6 +79,8 @@ class ShardLease {
   void release(std::string_view error = {});
 
   // For language bindings that send the pushes themselves, each after its predecessor has completed.
+  /// Like release(), but counts no attempt, because a peer of this worker has failed and the shard has not.
+  void abandon();
   /// Returns the offset up to which earlier holders have applied the batch, or UINT64_MAX if they have finished it.
   [[nodiscard]] uint64_t get_applied_offset(uint64_t batch_index) const;
   /// Returns the part that makes a push belong to this lease. It is valid until the next call.

@@ -18,6 +18,7 @@ class ShardCursor:
 
     Attributes:
         is_open: False once the shard is exhausted or its lease has ended.
+        has_failed_peer: If set, `release` counts a failed attempt only for an error of this shard.
         recorder: For the `PushWindow` of each batch.
     """
 
@@ -33,6 +34,7 @@ class ShardCursor:
         self.batch_index = start_index
         self.is_open, self.is_exhausted = True, False
         self.recorder = ProgressRecorder(client, functools.partial(_make_position_part, lease))
+        self.has_failed_peer = False
         self._lease = lease
         self._error = ""
         self._start_index = start_index
@@ -89,7 +91,10 @@ class ShardCursor:
 
     def release(self) -> None:
         self.is_open = False
-        self._lease.release(self._error.encode(errors="replace"))
+        if self.has_failed_peer and not self._error:
+            self._lease.abandon()
+        else:
+            self._lease.release(self._error.encode(errors="replace"))
 
 
 def _make_position_part(lease: _native.ShardLease, job_step: int, _load_job_step: int) -> "_native.Push":

@@ -52,6 +52,7 @@ inline void bind_shard_queue(pybind11::module_& module) {
       .def("get_applied_offset", &ShardLease::get_applied_offset)
       .def("begin_batch", &ShardLease::begin_batch, WithoutGil())
       .def("complete", &ShardLease::complete, WithoutGil())
+      .def("abandon", &ShardLease::abandon, WithoutGil())
       .def("release", &ShardLease::release, WithoutGil())
       .def("make_position_part", [](ShardLease& lease, uint64_t batch_index, uint64_t offset) {
         const TablePush part = lease.make_position_part(batch_index, offset);

@@ -61,9 +61,12 @@ void ShardLease::push(std::vector<TablePush> pushes, const PushOptions& options)
 
 bool ShardLease::complete() { return lease_->finish(ShardOutcome::kCompleted); }
 
+// A release only saves the wait for the expiry, so it must not delay an exit for long.
+constexpr std::chrono::seconds kReleaseTimeout{5};
+
+void ShardLease::abandon() { lease_->release(HeldLease::Attempt::kUncounted, {}, kReleaseTimeout); }
+
 void ShardLease::release(std::string_view error) {
-  // A release only saves the wait for the expiry, so it must not delay an exit for long.
-  constexpr std::chrono::seconds kReleaseTimeout{5};
   if (error.empty()) {
     lease_->release(HeldLease::Attempt::kFailedWithoutProgress, "its worker has left the first batch unfinished",
                     kReleaseTimeout);

@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import types
 
 import pytest
 import torch
@@ -97,6 +98,29 @@ def test_other_pretrained_values_are_refused(cluster, name, is_first_pretrained)
         with keep_server_rows():
             model = load_rows(client, 5.0)
         assert model(torch.tensor(0)).item() == 2
+
+
+def test_pretrained_values_may_have_some_random_rows(cluster, name):
+    for seed in range(2):
+        values = torch.ones(BATCH_COUNT, 1)
+        values[BATCH_COUNT // 2 :] = seed
+        with cluster.connect() as client:
+            increment_counter(Embedding.from_pretrained(values, False, client=client, name=name, **COUNTER_OPTIONS))
+    assert read_counts(cluster, name) == [3] + [1] * 5 + [0] * 6
+
+
+def test_checksum_of_the_data_neither_expands_sparse_items_nor_includes_caches(cluster, name):
+    for crash_position in [(1, 0), None]:
+        sparse_items = [torch.sparse_coo_tensor([[0], [index]], [1.0], (2**20, 2**30)) for index in range(2)]
+        items = [(features, types.SimpleNamespace()) for features in sparse_items]
+        with open_attempt(cluster, name) as client:
+            model, job = build_counters(client, name), resume(client, {})
+            for epoch in range(job.epoch, 2):
+                for features, batch in job.iterate_batches(items, epoch=epoch):
+                    batch.cached_ids = features.coalesce().indices()[1]
+                    train_batch(model, batch.cached_ids)
+                    crash_if((epoch, job.batch_index) == crash_position)
+    assert read_counts(cluster, name, 2) == [2, 2]
 
 
 def test_run_once_must_not_change_an_attribute_of_a_module(cluster, name):

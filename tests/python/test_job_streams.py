@@ -198,3 +198,19 @@ def test_each_prefetched_batch_is_yielded_after_its_lease_has_ended(cluster, nam
     assert [batch for batch, _ in batches] == prefetched_batches
     (void_batch,) = [batch for batch, is_padding in batches if is_padding]
     assert model.tower.weight[void_batch].item() == read_counts(cluster, name)[void_batch] == 0
+
+
+def read_unreadable_shard(anonymous_client, rank, name):
+    def read_first_batch(shard_name, _):
+        if shard_name == "unreadable":
+            raise chainps.InvalidArgumentError("invalid file header")
+        return [0]
+
+    with connect_rank(anonymous_client, rank, name) as client, pytest.raises(ValueError, match="invalid file header"):
+        next(resume(client, {}).iterate_batches(client.get_queue(name), read_first_batch))
+
+
+def test_unreadable_shard_does_not_fail_the_shard_of_another_rank(run_ranks, client, name):
+    (queue := client.create_queue(name, lease_timeout_s=3600, max_attempt_count=1)).add_shards(["unreadable", "good"])
+    run_ranks(read_unreadable_shard, name)
+    assert list(queue.get_progress().failed_shards) == ["unreadable"]

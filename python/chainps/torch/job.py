@@ -367,7 +367,7 @@ class Job:
         description = {"epoch": epoch, "batch_count": batches.batch_count} | batches.describe_batching()
         identity = batches.describe_data()
         self._enter_call("the dataset, epoch, batch_size, shuffle, seed and accumulation_steps", description)
-        if isinstance(batches, EpochBatches):
+        if isinstance(batches, EpochBatches) and not self._has_finished_unit:  # Each rank may modify its own items.
             self._ranks.check_equal_values("the checksum of the dataset's items", compute_checksum(identity))
         is_begun = epoch <= record.epoch and bool(record.schedules)
         is_finished = is_begun and (record.is_epoch_closed or record.next_batch_index >= batches.unit_count)
@@ -420,8 +420,8 @@ class Job:
         is_comparable = isinstance(batches, EpochBatches) or self._ranks.rank == 0  # A loader belongs to its rank.
         if identity and is_comparable and not self._accepts_differences and not batches.has_data(identity):
             raise ConflictError(
-                f"job {self.name!r} began epoch {epoch} with other items, another order or another batch size, and "
-                "would skip the wrong ones; seed each split and shuffle, or call resume() inside "
+                f"job {self.name!r} began epoch {epoch} with other items, another order or length, or another batch "
+                "size, and could skip the wrong ones; seed each split and shuffle, or call resume() inside "
                 "`with chainps.torch.keep_server_rows()` to continue at the same index"
             )
 
@@ -455,7 +455,8 @@ class Job:
             if self.is_new and self._has_default_name and any(s.worker_ids[0] == name for s in record.schedules):
                 raise ConflictError(
                     f"job {name!r} has trained these tables, but the worker_id gives this job the name {self.name!r}; "
-                    f"pass name={name!r} to resume() to continue that job, or name={self.name!r} to start another"
+                    f"pass name={self.name!r} to resume() for an independent worker. If this is a restart of that job, "
+                    f"pass name={name!r}"
                 )
 
     def _check_start(self, epoch: int, is_begun: bool, is_position: bool) -> None:
@@ -467,9 +468,7 @@ class Job:
         if epoch >= record.epoch:
             self._objects.check_arguments()
         may_conflict = (
-            (self._has_default_name and not record.schedules)
-            if self.is_new
-            else self.epoch == self._first_epoch
+            (self._has_default_name and not record.schedules) if self.is_new else self.epoch == self._first_epoch
         )
         if may_conflict and not is_begun and self._ranks.rank == 0 and not is_keeping_rows():
             self._check_other_jobs()
@@ -732,9 +731,7 @@ class Job:
         if not self._is_before_position:
             self._client._close_errors.pop(self.name, None)
             self._client._close_handlers[:] = [h for h in self._client._close_handlers if not self._is_own_check(h)]
-        self._gate.job = JobStatus(
-            self.name, has_save, self._is_before_position, self.epoch, self._accepts_differences
-        )
+        self._gate.job = JobStatus(self.name, has_save, self._is_before_position, self.epoch, self._accepts_differences)
         if has_save:
             modules = filter(_has_local_parameters, self._objects.by_key.values())
             self._gate.saved_modules[self.name] = weakref.WeakSet(modules)

@@ -1,5 +1,6 @@
 """Checksums that tell whether a restarted program has the data of an earlier run."""
 
+import functools
 import os
 from collections.abc import Iterable, Mapping
 from pathlib import Path
@@ -15,9 +16,13 @@ _SAMPLE_COUNT = 16  # Of the first items, and again of evenly spaced ones.
 _MAX_DEPTH = 4
 
 
-def compute_data_checksum(item: object) -> int:
-    """Depends on the values in a sample or batch, but neither on addresses nor on the directories of paths."""
-    return compute_checksum(_extract_values(item, _MAX_DEPTH))
+def compute_data_checksum(item: object, *, is_unused: bool = False) -> int:
+    """Depends on the values in a sample or batch, but neither on addresses nor on the directories of paths.
+
+    Args:
+        is_unused: Includes the tensors that are attributes of objects. An object may cache more at its first use.
+    """
+    return compute_checksum(_extract_values(item, _MAX_DEPTH, is_unused))
 
 
 def select_sample_indices(length: int) -> list[int]:
@@ -34,7 +39,11 @@ def compute_item_checksums(dataset: Any, indices: Iterable[int]) -> dict[str, in
     return {str(index): compute_data_checksum(dataset[index]) for index in indices if index < len(dataset)}
 
 
-def _extract_values(item: object, depth: int) -> object:
+def _extract_values(item: object, depth: int, is_unused: bool) -> object:
+    extract_entry = functools.partial(_extract_values, depth=depth - 1, is_unused=is_unused)
+    if isinstance(item, torch.Tensor) and not item.is_nested and item.layout != torch.strided:
+        item = item.detach().to_sparse_coo().coalesce()  # Its dense form may not fit into memory.
+        return [item.indices(), item.values()]
     if isinstance(item, torch.Tensor) and item.is_nested:
         item = item.unbind()
     if isinstance(item, torch.Tensor | int | float | bytes | range | np.generic):
@@ -44,9 +53,9 @@ def _extract_values(item: object, depth: int) -> object:
     if isinstance(item, str | os.PathLike):
         return Path(item).name
     if depth > 0 and isinstance(item, list | tuple | np.ndarray):
-        return [_extract_values(entry, depth - 1) for entry in (item.flat if isinstance(item, np.ndarray) else item)]
+        return list(map(extract_entry, item.flat if isinstance(item, np.ndarray) else item))
     if depth > 0 and isinstance(item, Mapping):
-        return {key: _extract_values(entry, depth - 1) for key, entry in item.items() if isinstance(key, str | int)}
-    if depth > 0 and hasattr(item, "__dict__"):  # Other attributes, such as a time, need not be data.
-        return {key: _extract_values(entry, 0) for key, entry in vars(item).items() if torch.is_tensor(entry)}
+        return {key: extract_entry(entry) for key, entry in item.items() if isinstance(key, str | int)}
+    if depth > 0 and is_unused and hasattr(item, "__dict__"):  # Other attributes, such as a time, need not be data.
+        return {key: extract_entry(entry) for key, entry in vars(item).items() if torch.is_tensor(entry)}
     return None

@@ -133,7 +133,9 @@ class LoaderReader:
         return any(checksum == other for checksum, other in zip(self._compute_checksums(), expected, strict=True))
 
     def _compute_checksums(self) -> tuple[int, int]:
-        return compute_data_checksum(self._next_batch), compute_checksum(_omit_worker_seeds(self._copy_state()))
+        return compute_data_checksum(self._next_batch, is_unused=True), compute_checksum(
+            _omit_worker_seeds(self._copy_state())
+        )
 
     def _copy_state(self) -> Any:
         state = decode_state(encode_state({"loader": self._loader.state_dict()}))["loader"]

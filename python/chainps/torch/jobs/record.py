@@ -117,9 +117,7 @@ class JobRecord:
     # Release 0.4.0 lacks the other fields.
     data_identity: dict[str, int] = dataclasses.field(default_factory=dict)  # See EpochBatches.describe_data.
     pushed_table_ids: list[int] = dataclasses.field(default_factory=list)
-    predecessors: dict[str, int] = dataclasses.field(
-        default_factory=dict
-    )  # The client's last job and its epoch.
+    predecessors: dict[str, int] = dataclasses.field(default_factory=dict)  # The client's last job and its epoch.
 
     @classmethod
     def decode(cls, content: bytes) -> Self:

@@ -248,7 +248,12 @@ class Stream:
                 changes,
             )
 
-        statuses = self._job._ranks.gather_results(run_action)
+        try:
+            statuses = self._job._ranks.gather_results(run_action)
+        except Exception:  # One rank's unreadable shard ends the loop of all.
+            for cursor in self._holder.cursors:
+                cursor.has_failed_peer = True
+            raise
         for status in statuses:
             for name, batch_index in status.positions.items():
                 if batch_index is None:

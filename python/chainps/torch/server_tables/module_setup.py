@@ -7,6 +7,7 @@ import weakref
 import zlib
 from collections.abc import Callable, Mapping
 
+import numpy as np
 import torch
 from torch import distributed
 
@@ -43,6 +44,7 @@ _REPLACING_OPERATORS = frozenset(
 ) | {"cauchy_", "geometric_", "set_", "reset_parameters"}
 UNTRACKED_WRITE = "write through NumPy, a collective or compiled code"  # Only a comparison of values finds it.
 _PRETRAINED_WRITE = "from_pretrained() of these values"
+_SAMPLED_ROW_COUNT, _MIN_EQUAL_ROW_FRACTION = 64, 0.25
 _CHECKSUM_MARK = zlib.crc32(b"has checksums")  # In a signature that would include `_PRETRAINED_WRITE`.
 
 _logger = logging.getLogger("chainps")
@@ -71,6 +73,7 @@ class ModuleSetup:
         self._name, self.make_default_rows = name, make_default_rows
         self._has_claim = self._is_following = self._has_values = False
         self._writes: dict[Table, dict[int, str]] = {table: {} for table in row_counts}  # Descriptions, by hash.
+        self._row_hashes: dict[Table, set[int]] = {}  # Of a sample of the rows of `from_pretrained`.
         self._statuses: dict[Table, TableStatus] = {}
         self._first_step_count = self.client._optimizer_step_count
         with self.client._deferred_write_lock:
@@ -140,23 +143,23 @@ class ModuleSetup:
                 job_gate.admit_replacement(table)
         return False
 
-    def add_write(
-        self, table: Table, description: str, extent: object = None, first_row: int = 0, *, is_checked: bool = True
-    ) -> None:
+    def add_write(self, table: Table, description: str, extent: object = None, first_row: int = 0) -> None:
         """Adds a write to the signature. Raises if the table is initialized, and the write is new."""
         write_hash, status = zlib.crc32(f"{description} {extent}".encode()), self.get_statuses()[table]
-        if is_checked and (first_row < status.record.row_count or not status.record.has_setup):
+        if first_row < status.record.row_count or not status.record.has_setup:
             self._check_signature(table, status, {write_hash: description})
         self._writes[table][write_hash] = description
 
     def propose_pretrained_rows(self, table: Table, rows: Rows) -> None:
         """Raises if other values have initialized the table. The signatures of release 0.4.0 do not tell."""
-        record = self.get_statuses()[table].record
-        if not is_keeping_rows() and (not record.has_setup or _CHECKSUM_MARK in record.signature):
-            has_grown = self.get_statuses()[table].is_initialized and len(rows) > record.row_count
+        status = self.get_statuses()[table]
+        if not is_keeping_rows() and (not status.record.has_setup or _CHECKSUM_MARK in status.record.signature):
+            indices = np.linspace(0, len(rows) - 1, min(len(rows), _SAMPLED_ROW_COUNT), dtype=np.int64)
+            self._row_hashes[table] = {compute_checksum(rows[index], int(index) % 2**32) for index in indices}
+            self._writes[table][zlib.crc32(_PRETRAINED_WRITE.encode())] = _PRETRAINED_WRITE
             # DistributedDataParallel may yet replace this rank's values. Otherwise the end of the setup checks them.
-            may_follow = has_other_ranks() and distributed.get_rank() > 0
-            self.add_write(table, _PRETRAINED_WRITE, compute_checksum(rows), is_checked=not (has_grown or may_follow))
+            if status.is_complete and not (has_other_ranks() and distributed.get_rank() > 0):
+                self._check_signature(table, status, dict(self._writes[table]))
         self.propose_rows(table, rows)
 
     def _check_later_write(self, table: Table, operator_name: str, *, is_replacement: bool) -> None:
@@ -229,7 +232,7 @@ class ModuleSetup:
                 for table, status in statuses.items():
                     if status.adopts_signature and self._writes[table]:
                         _logger.warning("%r keeps the values of its unknown setup", table.name)
-                    status.record.signature |= self._writes[table].keys()
+                    status.record.signature |= self._writes[table].keys() | self._row_hashes.get(table, set())
                     if not status.record.has_setup:
                         status.record.signature.add(_CHECKSUM_MARK)
                 write_proposal(session, statuses, self.proposal, is_sparse=self.is_sparse)
@@ -259,6 +262,10 @@ class ModuleSetup:
         if isinstance(self.client, Snapshot):  # An export has no signatures, and no write could be applied.
             return
         new_keys = [key for key in writes if key not in status.record.signature]
+        # Some rows may be random in each run, as for words without a pretrained vector. Another file differs in all.
+        hashes = self._row_hashes.get(table, set()) if status.record.row_count == status.row_count else set()
+        if len(hashes & status.record.signature) < _MIN_EQUAL_ROW_FRACTION * len(hashes):
+            new_keys += [key for key, write in writes.items() if write == _PRETRAINED_WRITE]
         if new_keys and status.is_initialized and not (status.adopts_signature and self.can_adopt):
             for key in new_keys:  # Each is refused once.
                 self._writes[table].pop(key, None)
