@@ -238,7 +238,7 @@ def test_accumulation_may_defer_its_backward_pass_but_not_read_ahead(cluster, na
 
 
 def test_early_stopping_does_not_end_a_job_before_its_saved_run_once(cluster, name):
-    def run_program(crash_epoch):
+    def run_program(crash_epoch, divisor=1):
         with open_attempt(cluster, name) as client:
             model, bad_epoch_count = CounterPair(client, name, False), Holder(0)
             job = resume(client, {"model": model, "stopping": bad_epoch_count})
@@ -246,12 +246,14 @@ def test_early_stopping_does_not_end_a_job_before_its_saved_run_once(cluster, na
                 for _ in job.iterate_batches(range(1), epoch=epoch):
                     model.increment_weights()
                 bad_epoch_count.value = bad_epoch_count.value + 1 if epoch == 1 else 0
-                if bad_epoch_count.value == 2:
+                if bad_epoch_count.value / divisor == 2:
                     break
                 job.run_once(f"epoch {epoch}", lambda: None)
                 crash_if(epoch == crash_epoch)
 
     run_program(1)
+    with pytest.raises(ZeroDivisionError):  # The refusal does not replace another error.
+        run_program(None, divisor=0)
     with pytest.raises(chainps.ConflictError, match="early stopping"):
         run_program(None)
 

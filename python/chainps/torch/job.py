@@ -17,7 +17,7 @@ from chainps._loop_tracker import track_calling_loop
 from chainps._push_window import STEPS_PER_BATCH, STEPS_PER_PUSH, AppliedOffsets, ProgressRecorder, PushWindow
 from chainps._shard_cursor import prefetch_batches
 from chainps._write_buffer import STATE_KINDS, BufferedWrite, buffer_writes
-from chainps.client import Client
+from chainps.client import Client, _is_success
 from chainps.errors import ConflictError, Error, InvalidArgumentError, UnsupportedOperationError
 from chainps.snapshot import JOB_PREFIX
 from chainps.torch.averaged_dense import AveragedDense
@@ -232,7 +232,7 @@ class Job:
                 f"run_once({key!r}) is new, but follows a repeated epoch before the saved position of job "
                 f"{self.name!r}, as after early stopping; begin the loop with job.epoch, or call it before the loop"
             )
-        if self._check_repeated_code in self._client._close_handlers:
+        if self._check_at_close in self._client._close_handlers:
             self._ranks.gather_results(self._check_repeated_code)
         if self._is_before_position:
             self._restore_objects(reaches_position=False)
@@ -383,8 +383,8 @@ class Job:
                 f"the program has repeated epoch {epoch} of job {self.name!r}, but ended before its saved position in "
                 f"epoch {self._first_epoch}, as early stopping may; begin the loop with job.epoch"
             )
-        elif self._is_before_position and epoch == self._first_epoch and self._check_repeated_code not in handlers:
-            handlers.insert(0, self._check_repeated_code)
+        elif self._is_before_position and epoch == self._first_epoch and self._check_at_close not in handlers:
+            handlers.insert(0, self._check_at_close)
         if epoch < self._first_epoch or (is_finished and epoch == record.epoch):
             return False
         if self._is_before_position and record.position_key is not None:
@@ -405,6 +405,10 @@ class Job:
         self._record.data_identity = identity
         self._check_current_epoch(epoch)
         return batches.unit_count > 0
+
+    def _check_at_close(self) -> None:
+        if _is_success(sys.exception()):  # It must not mask the error that has ended the program early.
+            self._check_repeated_code()
 
     def _check_repeated_code(self) -> None:
         """Call it if the program leaves the saved epoch elsewhere than at the saved call of `run_once`."""

@@ -42,8 +42,8 @@ def compute_item_checksums(dataset: Any, indices: Iterable[int]) -> dict[str, in
 def _extract_values(item: object, depth: int, is_unused: bool) -> object:
     extract_entry = functools.partial(_extract_values, depth=depth - 1, is_unused=is_unused)
     if isinstance(item, torch.Tensor) and not item.is_nested and item.layout != torch.strided:
-        item = item.detach().to_sparse_coo().coalesce()  # Its dense form may not fit into memory.
-        return [item.indices(), item.values()]
+        entries = item.detach().to_sparse_coo().coalesce()  # Its dense form may not fit into memory.
+        return [entries.indices(), entries.values()]
     if isinstance(item, torch.Tensor) and item.is_nested:
         item = item.unbind()
     if isinstance(item, torch.Tensor | int | float | bytes | range | np.generic):
