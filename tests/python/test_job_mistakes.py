@@ -309,6 +309,18 @@ def test_checkpoint_has_the_layers_of_a_load_after_the_loop(cluster, name, tmp_p
     assert read_saved_weights(tmp_path / "closed", name) == [2, 2]
 
 
+def test_checkpoint_has_the_layers_of_a_new_model_or_refuses_the_job(cluster, name, tmp_path):
+    with cluster.connect(name) as client:
+        _model, states = train_and_keep_states(client, name)
+        CounterPair(client, name, False).load_state_dict(states[1])
+        client.save_checkpoint(tmp_path / "model")
+        CounterPair(client, name, False).remote.load_state_dict({"weight": states[0]["remote.weight"]})
+        client.save_checkpoint(tmp_path / "rows")
+    assert read_saved_weights(tmp_path / "model", name) == [2, 2]
+    with pytest.raises(chainps.ConflictError, match="the job's objects"):
+        read_saved_weights(tmp_path / "rows", name)
+
+
 def test_checkpoint_with_a_part_of_run_once_refuses_to_load_the_job(cluster, name, tmp_path, monkeypatch):
     with open_attempt(cluster, name) as client:
         model = CounterPair(client, name, False)

@@ -68,6 +68,11 @@ def is_loading() -> bool:
     return _find_load_frame() is not None
 
 
+def find_loading_module() -> torch.nn.Module | None:
+    """Returns the one whose `load_state_dict()` this thread is in."""
+    return None if (frame := _find_load_frame()) is None else frame.f_locals["self"]
+
+
 def is_loading_tied_entries(is_tied: Callable[[torch.nn.Parameter], bool]) -> bool:
     """Returns whether this thread loads a state with several entries for one parameter, all of which are equal."""
     if (frame := _find_load_frame()) is None:

@@ -10,7 +10,8 @@ from chainps.table import Table
 from chainps.torch.jobs.gate import get_gate
 from chainps.torch.jobs.state import compute_checksum, encode_state, get_state
 from chainps.torch.jobs.store import JobStore, record_load
-from chainps.torch.load_policy import is_loading
+from chainps.torch.load_policy import find_loading_module, is_loading
+from chainps.torch.parameter import list_live_parameters, select_server_parameters
 
 
 class FinalStateSaver:
@@ -22,19 +23,23 @@ class FinalStateSaver:
 
     def __init__(self, job_table: Table, store: JobStore | None, objects: dict[str, object], job_name: str) -> None:
         self.save_count = 0
-        self.modules = weakref.WeakValueDictionary({k: v for k, v in objects.items() if isinstance(v, torch.nn.Module)})
+        modules = {key: value for key, value in objects.items() if isinstance(value, torch.nn.Module)}
+        self._modules = weakref.WeakValueDictionary(modules)
+        self._entry_names = {key: names for key, module in modules.items() if (names := set(get_state(module)))}
+        self._tables = weakref.WeakSet(parameter.table for parameter in list_live_parameters())
         self._job_table, self._store, self._job_name = job_table._native, store, job_name
 
     def record_load(self, table: Table) -> None:
         record_load(self._job_table, self.save_count, table)
         if (store := self._store) is None:
             return
-        client, modules, save_count, saved_checksum = table.client, dict(self.modules), self.save_count, None
+        client, modules, save_count, saved_checksum = table.client, self._find_modules(table), self.save_count, None
 
         def save_modules() -> None:
             nonlocal saved_checksum
             is_final = any(name == self._job_name for _, name in get_gate(client).final_loads.values())
-            if not is_final or store.table.client not in client._job_sessions.values():  # As after a rollback.
+            is_open = store.table.client in client._job_sessions.values()  # A rollback closes it.
+            if modules is None or not is_final or not is_open:
                 client._remove_deferred_write(self)
             elif not is_loading():
                 states = {key: get_state(module) for key, module in modules.items()}
@@ -49,3 +54,15 @@ class FinalStateSaver:
             if store.table.client in client._job_sessions.values():
                 store.clear_final_state()
         client._defer_write(self, save_modules)
+
+    def _find_modules(self, table: Table) -> dict[str, torch.nn.Module] | None:
+        """Returns those that the current load belongs to, if that is certain. Each module has its own handles."""
+        modules = dict(self._modules)
+        parameters = select_server_parameters(p for module in modules.values() for p in module.parameters())
+        tables = [parameter.table for parameter in parameters if parameter.table.name == table.name]
+        if table in (tables or self._tables):
+            return modules if self._entry_names.keys() <= modules.keys() else None
+        new_model = find_loading_module()  # It may replace the only module with a local state.
+        if new_model is not None and list(self._entry_names.values()) == [set(get_state(new_model))]:
+            return dict.fromkeys(self._entry_names, new_model)
+        return None

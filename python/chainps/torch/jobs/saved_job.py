@@ -47,7 +47,7 @@ def _read_final_states(store: JobStore, record: JobRecord, has_local_state: bool
     if (content := store.read_final_state(record.save_count)) is None and has_local_state:
         raise ConflictError(
             f"the rows were loaded after the last save of {store.table.name!r}, and its local layers are saved only "
-            f"at the next client.flush() or close() of rank 0; {advice}"
+            f"at the next client.flush() or close() after a load into the job's objects on rank 0; {advice}"
         )
     return {} if content is None else decode_state(content)
 
