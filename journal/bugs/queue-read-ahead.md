@@ -7,5 +7,5 @@
 - **Tests.** `test_reading_ahead_is_refused_each_time_and_loses_no_batch`, `test_loops_may_skip_batches_or_push_nothing`.
 - **Cost.** A wrapped loop that skips its first batch must call `client.push({})` for it.
 - **Not detected.** A loop body that keeps each batch for the next iteration makes the same calls as one that skips its first batch. So does `list()` of the iterator, which looks like an evaluation.
-- **Found in the first fix.** Shards that were shorter than the read-ahead were completed before the refusal. The last 16 now stay leased until the first push, or until no other shard is free.
+- **Found in the first fix.** Shards that were shorter than the read-ahead were completed before the refusal. The last 16 now stay leased until the first push, or until no other shard is free. It also refused a wrapped loop that skips its repeat, and took a generator expression for a `for` statement.
 - **Rejected.** Reference counts of the batches: small integers are immortal, and a wrapper may keep a transformed copy. Restarting the successor as many batches earlier as the first push lagged is right for both programs, but the lag crosses the ends of shards, which would all have to stay leased.

@@ -33,7 +33,9 @@ def is_called_by_for_statement() -> bool:
     frame = sys._getframe(1).f_back
     if frame is None or frame.f_code.co_flags & (inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR):
         return False
-    return dis.opname[frame.f_code.co_code[frame.f_lasti]] == "GET_ITER"
+    names = (dis.opname[opcode] for opcode in frame.f_code.co_code[frame.f_lasti :: 2])
+    # A generator expression has the first of these too, but runs its loop in another frame.
+    return next(names) == "GET_ITER" and next(name for name in names if name != "EXTENDED_ARG") == "FOR_ITER"
 
 
 @functools.lru_cache(maxsize=64)

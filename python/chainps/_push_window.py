@@ -60,6 +60,9 @@ class ProgressRecorder:
                 return sent
         return None
 
+    def has_pushes(self) -> bool:
+        return self._last_push is not None or self._acknowledged_push is not None
+
     def is_last_step(self, step: int | None) -> bool:
         return bool(step) and step == self._client.get_last_step()
 

@@ -657,8 +657,11 @@ class Client:
 
 
 def _refuse_push_beside_open_batch(window: PushWindow | None) -> None:
-    """The `for` loop that took the batch of `window` has ended, but its iterator is open. It may have returned it."""
-    if window is not None and window.offset == 0:
+    """The `for` loop that took the batch of `window` has ended, but its iterator is open. It may have returned it.
+
+    A loop that has pushed for an earlier batch is the training loop, and has ended with `break`.
+    """
+    if window is not None and window.offset == 0 and not window.recorder.has_pushes():
         raise UnsupportedOperationError(
             f"a for loop has ended with a batch of {window.job_name!r} that has no push yet, so this push may belong "
             "to it; take such batches with next(), or call close() on the iterator after the loop"

@@ -172,7 +172,7 @@ class _ReadAheadGuard:
 
     has_no_wrapper: bool = False
     has_pushed: bool = False
-    passed_batch_count: int = 0  # Before the first push.
+    passed_batch_count: int = 0  # Before the first push, without repeats, which a program may skip.
 
     def may_have_read_ahead(self) -> bool:
         return not self.has_pushed and not self.has_no_wrapper and self.passed_batch_count > 0
@@ -344,7 +344,7 @@ def _yield_batch(
         holder.check_active()
         window.is_in_loop, follower.is_active = None, lambda: True
         client._run_deferred_writes()  # Writes to a Dense belong to this batch.
-    guard.passed_batch_count += not guard.has_pushed
+    guard.passed_batch_count += not guard.has_pushed and window.applied_offset == 0
     cursor.batch_index += 1
 
 

@@ -1,6 +1,8 @@
 #include "cli/queue_rollback.h"
 
+#include "base/containers.h"
 #include "base/error.h"
+#include "client/blocking_calls.h"
 #include "queue/queue_backup.h"
 #include "queue/queue_store.h"
 
@@ -14,6 +16,11 @@ Manifest restore_with_current_shards(const std::filesystem::path& cluster_file, 
   options.before_replacement = [&](const Manifest& manifest) {
     if (select_queue_tables(manifest.tables).empty()) return;
     try {
+      const ClusterMap map = fetch_status(ClusterFile::read(cluster_file), options.timeout).map;
+      const ClusterId source = manifest.source.cluster_id;
+      // The ids of tables are small numbers, so the queues of an unrelated model may have equal ones.
+      if (source != map.cluster_id && !contains_value(map.origin.replaced_clusters, source))
+        throw Error(StatusCode::kWrongCluster, "the checkpoint is of another cluster");
       Client client = Client::connect(cluster_file, {.timeout = std::min(options.timeout, kQueueReadTimeout)});
       backups = back_up_queues(client);
       read_error.reset();
@@ -25,7 +32,7 @@ Manifest restore_with_current_shards(const std::filesystem::path& cluster_file, 
   Manifest manifest = restore_checkpoint(ClusterFile::read(cluster_file), options);
   if (read_error && !options.verifies_only && !select_queue_tables(manifest.tables).empty()) {
     options.report_progress(fmt::format(
-        "The old queues could not be read ({}), so add their shards since the checkpoint, and any seal, again.",
+        "The queues have only the shards of the checkpoint ({}). Add any later ones, and any later seal, again.",
         *read_error));
   }
   if (backups.empty()) return manifest;

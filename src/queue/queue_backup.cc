@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "base/error.h"
-#include "queue/shard_catalog.h"
 
 namespace chainps {
 namespace {
@@ -61,21 +60,13 @@ RestoredShardCounts restore_queue(Client& client, const QueueBackup& backup) {
   if (!store || store->get_id() != backup.id) return {};
   const uint64_t restored_count = store->read_header().extent.shard_count;
   RestoredShardCounts counts;
-  std::vector<std::string> names;
-  bool is_endless = false;
-  const auto add_names = [&] { counts.added_count += add_catalog_shards(store, std::exchange(names, {}), is_endless); };
+  std::vector<CatalogShard> named_shards;
   for (size_t index = 0; index < backup.shards.size(); ++index) {
-    const QueueBackup::Shard& shard = backup.shards[index];
-    if (shard.is_skipped) continue;
-    if (shard.name.empty()) {
-      counts.unnamed_count += index >= restored_count ? 1 : 0;
-      continue;
-    }
-    if (shard.is_endless != is_endless) add_names();
-    is_endless = shard.is_endless;
-    names.push_back(shard.name);
+    const CatalogShard& shard = backup.shards[index];
+    if (!shard.name.empty()) named_shards.push_back(shard);
+    if (shard.name.empty() && !shard.is_skipped && index >= restored_count) ++counts.unnamed_count;
   }
-  add_names();
+  counts.added_count = restore_catalog_shards(store, named_shards);
   if (backup.is_sealed) seal_catalog(store);
   return counts;
 }

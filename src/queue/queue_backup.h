@@ -4,22 +4,17 @@
 #include <vector>
 
 #include "chainps/client.h"
-#include "ring/cluster_map.h"
+#include "queue/shard_catalog.h"
 
 // A queue's list of shards is input, not training, so a rollback must not undo it. But it is stored in rows, so the
 // command reads it before the cluster is replaced, and adds to the restored queue what that lacks.
 namespace chainps {
 
 struct QueueBackup {
-  struct Shard {
-    std::string name;  // Empty if a worker of 0.4.0 has completed the shard, which deleted its name.
-    bool is_endless = false;
-    bool is_skipped = false;
-  };
-
   std::string name;
   TableId id{};
-  std::vector<Shard> shards;  // By index.
+  /// By index. A name is empty if a worker of 0.4.0 has finished the shard, which deleted it.
+  std::vector<CatalogShard> shards;
   bool is_sealed = false;
 };
 
@@ -32,8 +27,8 @@ struct RestoredShardCounts {
 /// until the caller has replaced the cluster.
 std::vector<QueueBackup> back_up_queues(Client& client);
 
-/// Adds the shards and the seal that the queue lacks, except shards that were skipped. Does nothing if the queue did
-/// not exist at the restored checkpoint.
+/// Adds the shards and the seal that the queue lacks. A later shard that was skipped stays so. Does nothing if the
+/// queue did not exist at the restored checkpoint.
 RestoredShardCounts restore_queue(Client& client, const QueueBackup& backup);
 
 }  // namespace chainps

@@ -154,6 +154,15 @@ void QueueWrite::delete_row(const Table& table, uint64_t id) { add_row(table, Wr
 
 void QueueWrite::add_shard(uint64_t index, std::string_view name, const Lease& lease) {
   append_record(lease, kLeaseDim, add_row(tables_.leases, WriteKind::kAssign, index));
+  assign_name(index, name);
+}
+
+void QueueWrite::add_skipped_shard(uint64_t index, std::string_view name) {
+  assign_name(index, name);
+  add_outcome(index, ShardOutcome::kSkipped);
+}
+
+void QueueWrite::assign_name(uint64_t index, std::string_view name) {
   append_record(make_name_entry(name, index), kNameDim, add_row(tables_.names, WriteKind::kAssign, hash_string(name)));
   assign_text(get_name_id(index), name);
 }
@@ -166,12 +175,15 @@ void QueueWrite::finish_shard(const ShardRecord& shard, ShardOutcome outcome) {
   std::vector<uint64_t> text_ids;
   append_text_ids(get_error_id(shard.index), shard.position.error_size > 0 ? kMaxShardErrorBytes : 0, text_ids);
   for (const uint64_t id : text_ids) delete_row(tables_.texts, id);
+  add_outcome(shard.index, outcome);
+}
 
-  std::vector<float>& values = add_row(tables_.outcomes, WriteKind::kTransform, shard.index / kShardsPerOutcomeRow);
+void QueueWrite::add_outcome(uint64_t index, ShardOutcome outcome) {
+  std::vector<float>& values = add_row(tables_.outcomes, WriteKind::kTransform, index / kShardsPerOutcomeRow);
   values.assign(kOutcomeDim, 1);
   values.resize(size_t{2} * kOutcomeDim);
-  values[kOutcomeDim + shard.index % kShardsPerOutcomeRow / kOutcomesPerValue] =
-      static_cast<float>(to_underlying(outcome) << 2 * (shard.index % kOutcomesPerValue));
+  values[kOutcomeDim + index % kShardsPerOutcomeRow / kOutcomesPerValue] =
+      static_cast<float>(to_underlying(outcome) << 2 * (index % kOutcomesPerValue));
 }
 
 std::vector<TablePush> QueueWrite::make_parts(const std::shared_ptr<PushGuard>& guard) const {

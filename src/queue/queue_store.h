@@ -63,6 +63,8 @@ class QueueWrite {
     return *this;
   }
   void add_shard(uint64_t index, std::string_view name, const Lease& lease);
+  /// Adds the outcome too, so it must be applied only once, and be the only such shard of this write.
+  void add_skipped_shard(uint64_t index, std::string_view name);
   void assign_error(uint64_t index, std::string_view error);
   /// Adds `outcome`, so it must be applied only once, and deletes all else but the shard's name and NameEntry.
   void finish_shard(const ShardRecord& shard, ShardOutcome outcome);
@@ -79,6 +81,8 @@ class QueueWrite {
 
   /// Returns the values, to which the caller appends those of the row.
   std::vector<float>& add_row(const Table& table, WriteKind kind, uint64_t id);
+  void assign_name(uint64_t index, std::string_view name);
+  void add_outcome(uint64_t index, ShardOutcome outcome);
   void assign_text(uint64_t first_id, std::string_view text);
   void delete_row(const Table& table, uint64_t id);
 

@@ -72,6 +72,12 @@ class CatalogLock {
     return write_extent(write) ? names.size() : 0;
   }
 
+  uint64_t write_skipped_shard(const std::string& name) {
+    QueueWrite write = store_.begin_write();
+    write.add_skipped_shard(extent_.shard_count++, name);
+    return write_extent(write) ? 1 : 0;
+  }
+
   void seal() {
     extent_.is_sealed = 1;
     write_extent(store_.begin_write());
@@ -132,6 +138,29 @@ uint64_t add_catalog_shards(const std::shared_ptr<QueueStore>& store, const std:
                     part.front());
       }
       added_count += lock.write_shards(part, is_endless);
+    }
+    if (lock.publish_extent()) return added_count;
+  }
+}
+
+uint64_t restore_catalog_shards(const std::shared_ptr<QueueStore>& store, std::span<const CatalogShard> shards) {
+  uint64_t added_count = 0;
+  while (true) {
+    CatalogLock lock(store, await_unlocked_catalog(store).catalog);
+    for (std::span rest = shards; !rest.empty() && lock.is_held();) {
+      const CatalogShard& first = rest.front();
+      std::vector<std::string> names;
+      for (; !rest.empty() && names.size() < kShardsPerWrite && rest.front().is_endless == first.is_endless &&
+             rest.front().is_skipped == first.is_skipped;
+           rest = rest.subspan(1)) {
+        names.push_back(rest.front().name);
+      }
+      names = select_new_names(*store, names);
+      if (!first.is_skipped) {
+        added_count += names.empty() ? 0 : lock.write_shards(names, first.is_endless);
+        continue;
+      }
+      for (const std::string& name : names) added_count += lock.write_skipped_shard(name);
     }
     if (lock.publish_extent()) return added_count;
   }

@@ -11,9 +11,18 @@
 // over the lease publishes what its holder had written.
 namespace chainps {
 
+struct CatalogShard {
+  std::string name;
+  bool is_endless = false;
+  bool is_skipped = false;
+};
+
 /// Returns the number of new shards.
 uint64_t add_catalog_shards(const std::shared_ptr<QueueStore>& store, const std::vector<std::string>& names,
                             bool is_endless);
+/// Adds those of `shards` that the catalog lacks, and returns their number. They were accepted before any seal that
+/// it has, so that does not refuse them.
+uint64_t restore_catalog_shards(const std::shared_ptr<QueueStore>& store, std::span<const CatalogShard> shards);
 void seal_catalog(const std::shared_ptr<QueueStore>& store);
 /// Returns the Extent, which nobody can change until the lease that this call takes has expired.
 Extent lock_catalog_briefly(const std::shared_ptr<QueueStore>& store);

@@ -138,9 +138,10 @@ def read_ahead_across_shards(batches):
 @pytest.mark.parametrize("read_ahead", [read_ahead_in_generator, read_ahead_in_pairs, read_ahead_across_shards])
 def test_reading_ahead_is_refused_each_time_and_loses_no_batch(client, name, table, read_ahead):
     queue = create_queue(client, name, 4)
-    for _ in range(2):
+    for is_converted in (False, True):
         with pytest.raises(chainps.UnsupportedOperationError, match="pass prefetch="):
-            for batch in read_ahead(queue.iterate_batches(read_shard)):
+            batches = queue.iterate_batches(read_shard)
+            for batch in read_ahead((int(batch) for batch in batches) if is_converted else batches):
                 count_batch(table, batch)
     for batch in queue.iterate_batches(read_shard):
         count_batch(table, batch)
@@ -188,6 +189,20 @@ def test_loops_may_skip_batches_or_push_nothing(client, name, table):
     assert list(enumerate(evaluation.iterate_batches(read_shard))) == [(index, index) for index in range(8)]
     assert evaluation.get_progress().is_finished
     assert read_counts(table, 1) == [[0, 0, 1, 1], [0, 0, 0, 1]]
+
+
+def test_wrapped_loop_may_skip_its_repeat_and_push_after_a_break(client, name, table):
+    queue = create_queue(client, name, 1)
+    for batch in queue.iterate_batches(read_shard):
+        count_batch(table, batch)
+        break
+    for index, batch in enumerate(batches := queue.iterate_batches(read_shard)):
+        if index == 3:
+            break
+        if not batches.is_repeat:
+            count_batch(table, batch)
+    count_batch(table, 0, 1)
+    assert read_counts(table, 1) == [[1, 1, 1, 0], [1, 0, 0, 0]]
 
 
 def test_push_for_a_batch_that_a_for_loop_has_returned_is_refused(client, name, table):

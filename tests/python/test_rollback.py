@@ -213,8 +213,20 @@ def test_queue_keeps_its_later_shards_and_its_seal(cluster, client, name, tmp_pa
     else:
         run_command("restore", str(tmp_path), cluster=cluster.cluster_file)
     client.accept_rollback()
-    assert queue.get_progress() == chainps.QueueProgress(4, 4, 0, 0, 0, 0, True, False, [])
+    assert queue.get_progress() == chainps.QueueProgress(5, 4, 0, 0, 1, 0, True, False, [])
+    assert queue.add_shards(names) == 0
     for batch in (batches := queue.iterate_batches(read_shard)):
         assert batches.shard_name == names[batch // BATCH_COUNT]
         table.push([batch], [[-1]])
     assert table.pull(range(5 * BATCH_COUNT)).ravel().tolist() == [1] * 4 * BATCH_COUNT + [0] * BATCH_COUNT
+
+
+def test_checkpoint_of_another_cluster_gets_no_shard_of_the_replaced_one(tmp_path):
+    for shard_name in ("saved", "replaced"):
+        with chainps.LocalCluster(ranges=1) as cluster:
+            with cluster.connect() as client:
+                client.create_queue("clicks").add_shards([shard_name])
+                client.save_checkpoint(tmp_path / shard_name)
+            run_command("restore", str(tmp_path / "saved"), cluster=cluster.cluster_file)
+            with cluster.connect() as client:
+                assert client.get_queue("clicks").get_progress().shard_count == 1
