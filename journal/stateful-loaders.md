@@ -37,6 +37,7 @@ matches. If that fails too, it raises. A save follows the first batch, so only t
 - torchdata 0.11 counts the skipped batches of a stateless dataset twice, so the second restart skipped too many. Correcting the iterator's counter worked only without
   workers. The reader now measures the error after a load, and subtracts it from later states.
 - Hugging Face keeps a loaded state. Detecting that from the batches would fail with a random `map`, so the reader clears it with `load_state_dict({})`.
+- A later check put a `nodes.Loader` into `objects` too. After that `state_dict()`, its next iteration ignores a loaded state, so the reader first discards one.
 
 ## Cost and limits
 

@@ -160,10 +160,11 @@ def test_restarts_train_the_batches_of_an_unbroken_run(cluster, name, kind, cras
 
 
 @pytest.mark.parametrize("step_limit", [None, 4])
-def test_loader_may_also_be_one_of_the_objects(cluster, name, step_limit):
+@pytest.mark.parametrize("kind", ["lazy", "distributed", "nodes", "hugging_face", "hugging_face_wrapped"])
+def test_loader_may_also_be_one_of_the_objects(cluster, name, kind, step_limit):
     for crash_position in [(0, 3), (0, "end"), (1, "once"), None]:
-        weights = train_model(cluster, name, LazyLoader(), crash_position, "lazy", step_limit, is_object=True)
-    assert weights == read_counts(cluster, name, len(weights)) == compute_expected_weights("lazy", step_limit)
+        weights = train_model(cluster, name, LOADERS[kind](), crash_position, kind, step_limit, is_object=True)
+    assert weights == read_counts(cluster, name, len(weights)) == compute_expected_weights(kind, step_limit)
 
 
 @pytest.mark.parametrize("batch_count", [3, 4])

@@ -75,6 +75,8 @@ class LoaderReader:
     def restore_position(self, content: str, *, has_remaining_batches: bool, is_at_start: bool) -> None:
         """Leaves the loader as it was at the save, also for the epochs that follow."""
         self._position = position = _Position(**decode_state(base64.b64decode(content)))
+        if getattr(self._loader, "_iter_for_state_dict", False):
+            iter(self._loader)  # After state_dict(), the next iteration of a nodes.Loader ignores a loaded state.
         self._loader.load_state_dict(decode_state(base64.b64decode(content))["loader"])  # It may keep and change that.
         self._has_loaded_state = True
         if position.read_count == 0 and (position.is_exhausted or not has_remaining_batches):
