@@ -1,4 +1,5 @@
 import copy
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
@@ -142,3 +143,28 @@ def test_shared_session_is_refused(client, name, monkeypatch):
     monkeypatch.setattr(client, "ranks_per_session", 2)
     with pytest.raises(chainps.UnsupportedOperationError, match="shared session"):
         build_counter(client, name)
+
+
+def test_worker_that_evaluates_first_does_not_count_itself(cluster, name):
+    with cluster.connect() as client:
+        model = build_counter(client, name, sync_interval=3)
+        with torch.no_grad():
+            model(torch.ones(1))
+        increment_counter(model, 10)
+    assert read_counter(cluster, name) == 10
+
+
+def test_checkpoint_in_another_thread_leaves_the_module_alone(cluster, client, name, tmp_path):
+    increment_counter(build_counter(client, name), 3)
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(client.save_checkpoint, tmp_path).result()
+    assert read_counter(cluster, name) == 0
+    client.sync()
+    assert read_counter(cluster, name) == 3
+
+
+def test_copy_from_the_setup_has_no_hooks(client, name):
+    model = build_counter(client, name)
+    assert not copy.deepcopy(model).module._forward_pre_hooks
+    model.module(torch.ones(1))
+    assert client.get_table(f"{name}.weight").count_rows() == 1

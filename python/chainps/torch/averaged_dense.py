@@ -7,6 +7,7 @@ import dataclasses
 import logging
 import math
 import random
+import threading
 import weakref
 from collections.abc import Iterator, Mapping
 from typing import Any, NoReturn
@@ -111,13 +112,14 @@ class AveragedDense(torch.nn.Module):
         self._is_rolled_back = False  # The local values build on training that was undone.
         self._is_wrapper_called = False  # For the gradients of the next optimizer step.
         self._is_counted = False  # Whether the other workers know that this one trains.
+        self._thread_id: int | None = None  # Of the last forward pass or step.
         self._hook_handles: list[RemovableHandle] = []
         self._watch_layers()
         _live_modules.add(self)
         self._register_load_state_dict_pre_hook(self._check_load)  # type: ignore[no-untyped-call]
         self.register_load_state_dict_post_hook(_finish_load)  # type: ignore[no-untyped-call]
         client._sync_handlers.append(self._follow_sync)
-        client._checkpoint_handlers.append(self._follow_sync)
+        client._checkpoint_handlers.append(self._prepare_checkpoint)
         client._rollback_handlers.append(self._discard_change)
         client._close_handlers.append(self._send_last_change)
         atexit.register(_send_change_at_exit, weakref.ref(self))
@@ -127,7 +129,13 @@ class AveragedDense(torch.nn.Module):
 
     def __deepcopy__(self, memo: dict[int, Any]) -> LocalDense:
         self._pull_trained_values()
-        local_dense = LocalDense(copy.deepcopy(self.module, memo))
+        is_watching = bool(self._hook_handles)
+        self._unwatch_layers()  # torch.jit and torch.compile could not capture a copy with those hooks.
+        try:
+            local_dense = LocalDense(copy.deepcopy(self.module, memo))
+        finally:
+            if is_watching:
+                self._watch_layers()
         local_dense.training = self.training
         return local_dense
 
@@ -152,6 +160,7 @@ class AveragedDense(torch.nn.Module):
         self._is_wrapper_called = torch.is_grad_enabled()
 
     def _synchronize_if_due(self) -> None:
+        self._thread_id = threading.get_ident()
         if self._has_backward_pass:
             self._count_worker()
         self._step_count += self._has_backward_pass
@@ -163,6 +172,10 @@ class AveragedDense(torch.nn.Module):
         """Lets the next direct call of a layer pull. Permanent hooks would break the graphs of torch.compile."""
         if not self._hook_handles:
             self._hook_handles = [layer.register_forward_pre_hook(_prepare_layer) for layer in self.module.modules()]
+
+    def _unwatch_layers(self) -> None:
+        while self._hook_handles:
+            self._hook_handles.pop().remove()
 
     def _count_worker(self) -> None:
         if not self._is_counted and not isinstance(self.client, Snapshot):
@@ -263,8 +276,7 @@ class AveragedDense(torch.nn.Module):
         finally:  # Neither rounding to a narrower dtype nor an interrupted copy is a change.
             self._synchronized_values = self._read_values()
         self._is_rolled_back = False
-        while self._hook_handles:
-            self._hook_handles.pop().remove()
+        self._unwatch_layers()
 
     def _pull_rows(self) -> dict[str, Rows]:
         tables = {key: get_exact_table(table) for key, table in self._tables.items()}
@@ -298,6 +310,11 @@ class AveragedDense(torch.nn.Module):
         if self._synchronized_values:
             self.synchronize()
             self.client._get_auxiliary_client().flush()
+
+    def _prepare_checkpoint(self) -> None:
+        """A pull in another thread would overwrite the steps that are taken meanwhile."""
+        if self._thread_id == threading.get_ident():
+            self._follow_sync()
 
     def _send_last_change(self) -> None:
         if self._synchronized_values:
@@ -405,7 +422,9 @@ class _ActivityCounter:
 
     def count_workers(self, *, is_full_interval: bool) -> float:
         """Returns 1 plus the number of others that have written since `pull_with_slots`, corrected for collisions."""
-        changed_count = int((self._table.pull(np.arange(_SLOT_ROW_COUNT)) != self._slots).sum())
+        is_changed = self._table.pull(np.arange(_SLOT_ROW_COUNT)) != self._slots
+        is_changed[self._row_id, self._column] = False
+        changed_count = int(is_changed.sum())
         size = self._slots.size
         worker_count = 1 + math.log1p(-min(changed_count, size - 1) / size) / math.log1p(-1 / size)
         self._worker_count = worker_count if is_full_interval else max(worker_count, self._worker_count)

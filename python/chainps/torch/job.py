@@ -582,7 +582,7 @@ class Job:
         if is_first_idle and has_gradient:
             raise UnsupportedOperationError(
                 "the second batch of iterate_batches() was taken before the backward pass of the first; pass "
-                "prefetch= instead of reading ahead"
+                "prefetch= instead of reading ahead, and call client.push({}) for a batch that you skip"
             )
         return is_first_idle
 
