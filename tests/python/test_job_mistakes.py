@@ -227,7 +227,8 @@ def test_accumulation_may_defer_its_backward_pass_but_not_read_ahead(cluster, na
         batches = job.iterate_batches(SAMPLES, accumulation_steps=3)
         if is_reading_ahead:
             with pytest.raises(chainps.UnsupportedOperationError, match="reading ahead"):
-                [model(ids).sum().backward() for ids in read_ahead(batches)]
+                for ids in read_ahead(batches):
+                    train_batch(model, ids) if job.is_step_due else model(ids).sum().backward()
             return
         for ids in batches:
             pending_ids.append(ids)

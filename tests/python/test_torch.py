@@ -66,7 +66,9 @@ def test_embedding_matches_torch(client, name, options, ids):
 @pytest.mark.parametrize("mode", ["sum", "mean", "max"])
 def test_embedding_bag_matches_torch(client, name, mode, options, arguments):
     remote = EmbeddingBag(ID_COUNT, DIM, mode=mode, **options, client=client, name=name)
-    assert_same_training(remote, nn.EmbeddingBag(ID_COUNT, DIM, mode=mode, **options), *arguments)
+    local = nn.EmbeddingBag(ID_COUNT, DIM, mode=mode, **options)
+    local.include_last_offset &= len(arguments) > 1  # PyTorch 2.6 fails to ignore it for a 2-D input.
+    assert_same_training(remote, local, *arguments)
 
 
 @pytest.mark.parametrize("options", [{"padding_idx": 7}, {"scale_grad_by_freq": True}], ids=str)

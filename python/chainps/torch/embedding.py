@@ -341,7 +341,8 @@ class EmbeddingBag(_EmbeddingBase, torch.nn.EmbeddingBag):  # type: ignore[misc]
             scale_grad_by_freq=self.scale_grad_by_freq,
             mode=self.mode,
             per_sample_weights=None if per_sample_weights is None else per_sample_weights.to(device),
-            include_last_offset=self.include_last_offset,
+            # For a 2-D input, PyTorch 2.6 would drop the last bag, and compute gradients from uninitialized memory.
+            include_last_offset=self.include_last_offset and offsets is not None,
             padding_idx=lookup.padding_index,
         )
 
