@@ -136,7 +136,7 @@ bool ReplicaLoader::handle_frame(const Buffer& frame) {
   if (type == FrameType::kStreamBegin || type == FrameType::kRequest) {
     position_.last_index = std::max(position_.last_index, header.index);
   }
-  return mode_ == Mode::kFindPosition || load_stream_message(frame, disk_.memory, log_);
+  return mode_ == Mode::kFindPosition || replay_stream_message(frame, disk_.memory, log_);
 }
 
 void ReplicaLoader::restrict_log(const Arc& arc) {

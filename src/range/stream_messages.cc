@@ -117,4 +117,17 @@ bool load_stream_message(const Buffer& frame, MemorySource& memory, std::unique_
   return true;
 }
 
+bool replay_stream_message(const Buffer& frame, MemorySource& memory, std::unique_ptr<RangeLog>& log) {
+  constexpr uint64_t kStepBytes = 256 * kKiB;  // A sweep examines a whole partition, however few records it is given.
+  constexpr uint64_t kExaminedRowsPerNewRow = 8;
+  if (!log || get_frame_type(frame) != FrameType::kStreamApply) return load_stream_message(frame, memory, log);
+  TableSet& tables = log->get_state().tables;
+  const uint64_t first_step = tables.get_created_bytes() / kStepBytes;
+  if (!load_stream_message(frame, memory, log)) return false;
+  const uint64_t created_bytes = (tables.get_created_bytes() / kStepBytes - first_step) * kStepBytes;
+  const uint64_t mean_row_bytes = std::max<uint64_t>(tables.get_stored_bytes() / (tables.get_row_count() + 1), 1);
+  tables.sweep_rows(kExaminedRowsPerNewRow * created_bytes / mean_row_bytes);
+  return true;
+}
+
 }  // namespace chainps

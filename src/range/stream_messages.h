@@ -57,5 +57,8 @@ std::optional<ChunkView> view_chunk(const Buffer& message, const TableSet& table
 /// Applies one message or entry of a stream to the copy `log`, which kStreamBegin creates.
 /// Returns false if earlier frames are missing.
 [[nodiscard]] bool load_stream_message(const Buffer& frame, MemorySource& memory, std::unique_ptr<RangeLog>& log);
+/// The same for a log that nothing else sweeps. It frees expired rows faster than the messages create others, because
+/// a file's entries may create several times the rows that ever were live together.
+[[nodiscard]] bool replay_stream_message(const Buffer& frame, MemorySource& memory, std::unique_ptr<RangeLog>& log);
 
 }  // namespace chainps

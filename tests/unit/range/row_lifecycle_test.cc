@@ -185,6 +185,41 @@ TEST_F(RowLifecycleTest, ACopyUnderChurnEndsIdentical) {
   EXPECT_EQ(list_digests(copy->get_state()), list_digests(log_.get_state()));
 }
 
+TEST_F(RowLifecycleTest, AReplayFreesTheRowsThatExpireInIt) {
+  constexpr uint64_t kRowsPerSecond = 1000;
+  constexpr uint64_t kTtlSeconds = 20;
+  create_table({.ttl_s = kTtlSeconds});
+  const ChainMessageBuilder messages{};
+  std::unique_ptr<RangeLog> replayed;
+  const auto replay = [&](const Buffer& frame) { ASSERT_TRUE(replay_stream_message(frame, memory_, replayed)); };
+  const auto replay_entry = [&](const Buffer& entry) {
+    get_header<RequestHeader>(entry).index = replayed->get_last_index() + 1;
+    replay(entry);
+    replay(messages.build_message(FrameType::kStreamApply, replayed->get_last_index()));
+  };
+  replay(build_begin_message(messages, log_));
+  replay(messages.build_message(FrameType::kStreamEnd));
+  const RequestHeader session{.worker = WorkerId{1}, .ballot = {1}};
+  const auto make_header = [&](Operation operation) {
+    RequestHeader header = session;
+    header.operation = operation;
+    return header;
+  };
+  replay_entry(encode_frame(make_header(Operation::kFence), FenceRequest{1}));
+  replay_entry(allocate_frame(make_header(Operation::kResolve), 0));
+  for (uint64_t second = 1; second <= 10 * kTtlSeconds; ++second) {
+    Ids ids(kRowsPerSecond);
+    std::iota(ids.begin(), ids.end(), second * kRowsPerSecond);
+    RequestHeader header = session;
+    header.sequence = second;
+    header.commit = {second - 1};
+    replay_entry(build_row_request(header, ids, kDim, -1));
+    replay_entry(encode_frame(make_header(Operation::kAdvanceTime), TimeEntry{.advances_time = true}));
+  }
+  EXPECT_GE(replayed->get_state().tables.get_row_count(), kTtlSeconds * kRowsPerSecond);
+  EXPECT_LE(replayed->get_state().tables.get_row_count(), kTtlSeconds * kRowsPerSecond * 5 / 4);
+}
+
 TEST_F(RowLifecycleTest, SplittingCommutesWithChurn) {
   const Arc arc{UINT64_MAX / 5, UINT64_MAX / 3 * 2};
   create_table(kWholePolicy);
