@@ -51,6 +51,11 @@ std::optional<Outcome> Admission::check_request(const Buffer& request, bool is_s
   if (header.operation == Operation::kAdvanceTime) {
     return Outcome{ReplyCode::kInvalidRequest, std::string("only the head of a range advances its time")};
   }
+  // Invariant: no entry that is applied on arrival is refused for one of its rows. A member that divides it at a split
+  // would apply the other part, and one that has not split yet would apply nothing.
+  if (header.operation == Operation::kStage && (header.flags & kApplyOnArrival) != 0) {
+    if (Outcome outcome = log_.get_state().tables.check_sections(request); !outcome.is_ok()) return outcome;
+  }
   return std::nullopt;
 }
 
