@@ -6,5 +6,7 @@
 - **Cause:** A head advanced its time whenever its own range served. A push needs all ranges, and no worker connects during a restore.
 - **Fix:** No head advances its time while the map has a range without available members, or a sealed one. A restored range starts its clock at the first
   worker's connection, which it sees in its own session records, so that needs no new message.
-- **Cost:** Rows expire later by such time, and `max_row_count` evicts nothing meanwhile.
+  The map shows no outage while the managers or etcd are down, so a range that receives no push also needs a recent `ClockGrant`, which only a manager
+  that can change the map sends.
+- **Cost:** One message a second from each manager to each server thread. The first seconds of an outage still count, until it is noticed. Rows expire later by such time, and `max_row_count` evicts nothing meanwhile.
 - **Test:** `RowLifecycle.TheDowntimeOfAnotherRangeDoesNotCount` in the simulator, and tests/cluster/test_row_expiry.py.

@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "range/evictions.h"
+#include "wire/control_messages.h"
 
 namespace chainps {
 namespace {
@@ -37,6 +38,7 @@ RangeClock::RangeClock(const ServerContext& server, const RangeConfig& config, c
                        std::function<void(Buffer)> append_entry, std::function<bool()> has_free_memory)
     : transport_(server.transport),
       map_(server.map),
+      clock_grant_end_(server.clock_grant_end),
       range_(config.id),
       arc_(config.arc),
       log_(log),
@@ -45,6 +47,8 @@ RangeClock::RangeClock(const ServerContext& server, const RangeConfig& config, c
       due_time_(transport_.get_time() + kTimeEntryInterval) {}
 
 void RangeClock::handle_tick() {
+  // Without a push or a manager, nothing tells an idle cluster from one whose workers all wait for another range.
+  if (map_.active_version >= ClockGrant::kVersion && transport_.get_time() >= clock_grant_end_) return;
   const TableSet& tables = log_.get_state().tables;
   if (!tables.get_expiring_tables().empty() || (tables.is_creation_suspended() && has_free_memory_())) {
     timer_.set_deadline(due_time_);

@@ -45,6 +45,7 @@ class RangeClock {
 
   Transport& transport_;
   const ClusterMap& map_;
+  const TimePoint& clock_grant_end_;
   RangeId range_;
   Arc arc_;
   const RangeLog& log_;

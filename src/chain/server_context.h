@@ -56,6 +56,8 @@ struct ServerContext {
   MapVersion stored_map_version{};
   /// The latest adopted map in which a rebuild may need synced files of this server.
   MapVersion synced_map_version{};
+  /// Of the latest ClockGrant.
+  TimePoint clock_grant_end{};
   /// Of all joiner logs in memory.
   mutable size_t joiner_log_bytes = 0;
   /// Of all replay logs.

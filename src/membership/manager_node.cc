@@ -138,6 +138,9 @@ void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heart
   if (!is_valid_heartbeat(heartbeat) || !screen_heartbeat(connection, heartbeat)) return;
   channels_.answer_heartbeat(connection, heartbeat, publisher_.get_fence(), may_send_map(publisher_, heartbeat));
   if (channels_.is_rejected(connection)) return;
+  const uint32_t common_version = std::min(get_map().active_version, heartbeat.server.protocol_version);
+  if (common_version >= ClockGrant::kVersion && publisher_.has_recent_store_access() && publisher_.can_propose())
+    channels_.grant_clock(connection);
   if (servers_to_stop_.erase(heartbeat.server.id) > 0)
     send_on_channel(transport_, connection, encode_message(StopRequest{}));
   publisher_.record_reported_version(heartbeat.cluster_id, heartbeat.map_version, heartbeat.promise.fence);

@@ -40,6 +40,13 @@ void ServerChannels::answer_heartbeat(ConnectionId connection, const ServerHeart
   }
 }
 
+void ServerChannels::grant_clock(ConnectionId connection) {
+  TimePoint& next_grant_time = channels_.at(connection).next_grant_time;
+  if (transport_.get_time() < next_grant_time || is_backlogged(get_channel_connection(connection))) return;
+  next_grant_time = transport_.get_time() + ClockGrant::kInterval;
+  send_on_channel(transport_, connection, encode_message(ClockGrant{cluster_id_}));
+}
+
 // The answers to the other threads' reports of the same heartbeat are no backlog.
 bool ServerChannels::is_backlogged(ConnectionId connection) {
   const std::pair current(connection, transport_.get_time());

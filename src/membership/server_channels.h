@@ -22,6 +22,8 @@ class ServerChannels {
   /// `may_send_map` also applies to the broadcasts until the connection's next heartbeat.
   void answer_heartbeat(ConnectionId connection, const ServerHeartbeat& heartbeat, const std::optional<MapFence>& fence,
                         bool may_send_map);
+  /// Sends a ClockGrant if one is due.
+  void grant_clock(ConnectionId connection);
   void remove_connection(ConnectionId connection) { channels_.erase(connection); }
   /// Marks a server whose map cannot be reconciled with this manager's. Its heartbeats must not count.
   void reject_connection(ConnectionId connection, std::string_view reason);
@@ -45,6 +47,7 @@ class ServerChannels {
     MapVersion map_version{};  // The newest that the server has or was sent.
     MapVersion requested_version{};
     std::optional<uint64_t> prefault_bytes;
+    TimePoint next_grant_time;
     bool is_first_thread = false;
     bool is_rejected = false;
     bool may_send_map = false;

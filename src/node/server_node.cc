@@ -173,6 +173,8 @@ void ServerNode::handle_manager_frame(ConnectionId channel, const Buffer& frame)
     accept_fence(*fence_request);
   } else if (const auto survey = decode_message<SurveyRequest>(frame)) {
     peer_survey_.handle_request(*survey);
+  } else if (const auto grant = decode_message<ClockGrant>(frame)) {
+    if (grant->cluster_id == map_.cluster_id) context_.clock_grant_end = transport_.get_time() + ClockGrant::kDuration;
   } else if (const auto hint = decode_message<PrefaultHint>(frame)) {
     context_.memory.set_prefault_hint(hint->total_bytes);
   } else if (const auto update = decode_message<RegistryUpdate>(frame)) {

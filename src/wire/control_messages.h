@@ -236,6 +236,16 @@ struct ServerHeartbeat {
   static constexpr std::array kEarlierFieldCounts = {32, 32, 32, 32};
 };
 
+/// From a manager that can change the map, so that this shows the ranges that cannot serve. For kDuration, the thread's
+/// ranges may then count time in which they receive no push. See RangeClock.
+struct ClockGrant {
+  static constexpr FrameType kType = FrameType::kClockGrant;
+  static constexpr uint32_t kVersion = 5;  // Managers send it, and servers need it, from this active version on.
+  static constexpr Duration kInterval = 1s;
+  static constexpr Duration kDuration = 2500ms;
+  ClusterId cluster_id{};
+};
+
 /// From a manager to a spare or a joiner: the `allocated_bytes` that it should prepare for. 0 withdraws the hint.
 struct PrefaultHint {
   static constexpr FrameType kType = FrameType::kPrefaultHint;

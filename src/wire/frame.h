@@ -30,6 +30,7 @@ enum class FrameType : uint32_t {
   kServerHeartbeat = 22,
   kPrefaultHint = 23,
   kCommitNotice = 24,
+  kClockGrant = 28,
   kSurveyRequest = 32,
   kThreadSelector = 33,  // wire/thread_channels.h
   kMapFenceRequest = 40,

@@ -57,6 +57,7 @@ void for_each_example(const Visitor& visitor) {
       make_delta_update(),
       ServerHeartbeat{.server = make_server(1), .replicas = {{}}, .links = {{}}},
       PrefaultHint{},
+      ClockGrant{},
       SurveyRequest{},
       ThreadSelector{},
       LinkHello{},

@@ -58,7 +58,7 @@ std::string describe_range(const ClusterMap& map, const RangeConfig& range) {
 bool is_periodic_frame(const Buffer& frame) {
   const FrameType type = get_frame_type(frame);
   return type == FrameType::kServerHeartbeat || type == FrameType::kThreadSelector || type == FrameType::kSuspectList ||
-         type == FrameType::kClientHeartbeat || type == FrameType::kLinkPing;
+         type == FrameType::kClientHeartbeat || type == FrameType::kLinkPing || type == FrameType::kClockGrant;
 }
 
 std::string describe_frame(const Buffer& frame) {

@@ -163,6 +163,24 @@ TEST(RowLifecycle, TheDowntimeOfAnotherRangeDoesNotCount) {
   run_scenario({.cluster = {.server_count = 6, .range_count = 6}, .workload = {.worker_count = 1}}, script, 3);
 }
 
+TEST(RowLifecycle, AnOutageThatNoMapCanShowDoesNotCount) {
+  const auto script = [](Scenario& scenario) {
+    ExpiringTable table(scenario);
+    scenario.cluster.get_store().is_available = false;
+    table.churn_for(kTtl + 3s);
+    EXPECT_LT(table.check_rows(), 900) << "pushes alone must advance the time";
+    const size_t row_count = table.check_rows();
+    const RuleId rule = scenario.isolate_process(scenario.get_member(kHead));
+    scenario.scheduler.run_for(4 * kTtl);
+    scenario.network.remove_rule(rule);
+    EXPECT_GT(table.check_rows(), row_count / 2);
+    scenario.cluster.get_store().is_available = true;
+    scenario.scheduler.run_for(kTtl + 5s);
+    EXPECT_EQ(table.check_rows(), 0);
+  };
+  run_scenario({.cluster = {.server_count = 6, .range_count = 6}, .workload = {.worker_count = 0}}, script, 3);
+}
+
 TEST(RowLifecycle, IdleTimeCountsTowardsATtlThatIsAddedLater) {
   const auto script = [](Scenario& scenario) {
     TableRecord table;
