@@ -246,4 +246,16 @@ bool try_plan_merges(Simulation& simulation) {
   return true;
 }
 
+bool try_cancel_merges(Simulation& simulation) {
+  ClusterMap map = simulation.cluster.get_map();
+  VirtualStore& store = simulation.cluster.get_store();
+  if (!store.is_available || store.records[kMapKey] != encode_record(map)) return false;
+  for (RangeConfig& range : map.ranges) {
+    if (range.boundary == RangeBoundary::kMerging) range.boundary = RangeBoundary::kSplit;
+  }
+  if (map == simulation.cluster.get_map()) return false;
+  publish_successor_map(simulation, std::move(map));
+  return true;
+}
+
 }  // namespace chainps::simulation

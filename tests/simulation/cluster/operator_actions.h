@@ -21,6 +21,8 @@ void start_removing_dead_witnesses(Simulation& simulation);
 bool try_split_range(Simulation& simulation, RingPosition position);
 /// Publishes a plan to undo every split, which the managers then carry out. Fails if that changes nothing.
 bool try_plan_merges(Simulation& simulation);
+/// Publishes a plan without merges, so that the managers end their seals. Fails if that changes nothing.
+bool try_cancel_merges(Simulation& simulation);
 
 /// Stores `map`, a changed copy of the latest map, as the next version, and sends it to the managers.
 void publish_successor_map(Simulation& simulation, ClusterMap map);

@@ -54,6 +54,7 @@ void merge_ranges(FaultContext& context) {
   wait_for_new_map(context, [&] {
     return awaits_merge ? !context.get_focus_range().merged_parts.empty() : context.get_focus_range().is_sealed;
   });
+  if (context.get_focus_range().is_sealed && context.random.draw_boolean()) try_cancel_merges(simulation);
 }
 
 }  // namespace
