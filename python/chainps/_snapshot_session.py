@@ -130,6 +130,9 @@ class SnapshotSession:
 
     sync = flush
 
+    def has_unreported_pushes(self) -> bool:
+        return False
+
     def close(self, timeout: float | None) -> None:
         self._snapshot = None  # That frees the rows.
 

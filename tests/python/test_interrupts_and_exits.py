@@ -334,6 +334,22 @@ def test_exit_fails_after_a_refusal_that_nobody_has_received(cluster, client, na
     assert run_script(source, cluster.cluster_file, name, expected_exit_code=1) == "\n"
 
 
+def test_child_with_a_snapshot_flushes_its_other_clients(cluster, client, table, name, tmp_path):
+    source = """
+import multiprocessing, sys, chainps
+def run_worker():
+    global snapshot, table
+    snapshot, table = chainps.open_checkpoint(sys.argv[3]), chainps.connect(sys.argv[1]).get_table(sys.argv[2])
+    table.push_async([0], [[-1, -1]])
+multiprocessing.get_context("fork").Process(target=run_worker).start()
+"""
+    client.save_checkpoint(tmp_path)
+    command = [sys.executable, "-c", source, cluster.cluster_file, name, tmp_path]
+    assert "Traceback" not in subprocess.run(command, capture_output=True, text=True, check=True, timeout=120).stderr
+    client.sync()
+    assert table.pull([0]).tolist() == [[1, 1]]
+
+
 @pytest.mark.parametrize("ending", ["with", "close", "earlier_client"])
 def test_client_that_closes_inside_an_except_clause_sends_its_writes(cluster, client, name, ending):
     torch = pytest.importorskip("torch")
