@@ -19,17 +19,6 @@ inline uint32_t count_listed_crashes(const ClusterMap& map, RangeConfig range) {
                                [&](ServerId server) { return is_crash_presumed(map, server); });
 }
 
-/// Whether `range` has had more crashes than it tolerates.
-///
-/// Invariant: two crashes are never reported as a loss. The count can include crashes from before a rebuild, or a wrong
-/// verdict, so it decides only once no server that has taken part in the range may be alive.
-inline bool has_excess_crashes(const ClusterMap& map, RangeConfig range) {
-  range.rebuild.reset();
-  const uint32_t listed_count = count_listed_crashes(map, range);
-  return listed_count == range.list_referenced_servers().size() &&
-         range.crash_count + listed_count >= map.replica_count;
-}
-
 /// Whether `member` may be the only participant in the epoch that follows `range`. The number of crashes does not
 /// suffice, because one machine can crash many times while another is merely paused.
 inline bool may_serve_alone(const ClusterMap& map, const RangeConfig& range, ServerId member) {

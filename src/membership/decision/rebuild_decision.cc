@@ -93,7 +93,8 @@ class RebuildPlanner {
     std::vector<Copy> replicas = list_replicas(kNoEpoch);
     // After more crashes than a range tolerates, it is reported lost until a snapshot has in fact returned.
     // A range that no checkpoint has yet tolerates any number.
-    if (range_.awaits_checkpoint() || !has_excess_crashes(map_, range_)) assume_returns(replicas);
+    if (range_.awaits_checkpoint() || range_.crash_count + count_listed_crashes(map_, range_) < map_.replica_count)
+      assume_returns(replicas);
     // Files that are being read neither cause nor withdraw the report of a loss.
     const bool ignores_unread_files = range_.is_lost && returns_ == AssumedReturns::kServersAndDirectories;
     if (has_state(replicas, CopyState::kUnread) && !ignores_unread_files) return {.is_reading_files = true};
