@@ -10,15 +10,21 @@
 | A save that always runs in the background | 256 MiB at the stop, at any size | Not built. It writes 77 to 154 MB/s per server throughout training. |
 
 **The order.** `compute_snapshot_rank` gives rank 0 to the head of the *planned* chain. The current head would be wrong: servers that stop together leave their chains one after another,
-and the last would head everything. Without the planned head, the range id picks one of the members, so a pair divides such ranges evenly. The tiers are
+and the last would head everything. Without the planned head, the range id picks one of the members, so a pair divides such ranges. The tiers are
 per process, because the threads share the disk.
 
-**What a partial marker must not hide.** With a marker, a rebuild reads only the listed files. The first idea, to list whatever is finished, would have hidden the logs of synced
-epochs and of joiners, and a missing log looks like an epoch without entries. So replicas with logs are saved before the first marker. A process whose ranges all sync
-writes no partial marker, and needs none: its finished snapshots count after a crash.
+**What a partial marker must not hide.** With a marker, a rebuild reads only the listed files, and a missing log looks like an epoch without entries. Joiner logs are therefore
+saved first. For a range whose snapshot is unfinished, the marker lists the logs of its synced epochs, and the stop keeps those from ending in a snapshot. The next process reports
+such ranges, because the managers used to count a member's log only together with its snapshot. That also covers the synced epoch that nobody has adopted, which the managers often
+create when all servers stop together.
 
-**Epochs that nobody adopted.** When all servers stop together, the managers often hear one first, and give the other two a synced epoch. A rebuild from the first server's file
-needs their logs of it, and used to count a member's log only together with its snapshot. The next process therefore reports the ranges that a marker
-lacks. By the rule above, their logs are empty.
+**The first attempt failed.** It saved every replica that had a log before the first marker, and relied on the files of synced ranges counting after a crash. An independent, model-run
+check sent SIGTERM 20 to 300 ms apart, so that the last two servers synced all ranges and wrote no marker: 8 of 24 ranges were lost. A final snapshot that no synced
+epoch had begun named epoch 1, so it did not count. With more servers, replicas with logs delayed the marker. My test had paused the managers, and had too few ranges.
+
+The range id modulo 2 can also give one member of a pair all ranges of the third server, so that it needs two thirds of its save. Hashing the id was tried and undone: the other
+timing made seed 1 of `MemoryLimit.ARestartedServerRelievesASpareThatIsTooSmall` exceed the bound of 2 s by 0.09 s. Its pushes were being refused for memory, about 200 ms apart; that was not diagnosed further.
+
+**Measured.** Three servers of 4.1 GB, with writes limited to 125 MB/s and SIGKILL after 30 s: each had listed 42 or 43 of its 64 snapshots, and every row returned.
 
 **What remains.** 50 GB per server at 125 MB/s need 133 s for one copy. The default grace period of the Helm chart and the systemd unit covers that, and 30 s do not.

@@ -193,7 +193,11 @@ void Joiner::check_memory() {
                                   std::ranges::count(config_.former_members, server_.id, &FormerMember::server) > 0;
   if (usage.is_limited_by_disk() && (replaces_own_files || server_.map.has_inherited_replica(server_.id, config_)))
     usage.limit_bytes = usage.configured_limit_bytes;
-  if (usage.can_copy_rows()) {
+  // Unlike a repair, a move must not take a replica from a disk that can save it to one that other files have filled.
+  const MemoryUsage growth = server_.memory.get_growth_usage();
+  const bool lacks_disk_space = config_.members.size() >= server_.map.replica_count && growth.get_free_bytes() == 0 &&
+                                growth.limit_bytes < server_.memory.get_usage().limit_bytes;
+  if (usage.can_copy_rows() && !lacks_disk_space) {
     memory_deadline_.reset();
     echoed_chunk_number_ = received_chunk_number_;
     return;
@@ -206,7 +210,7 @@ void Joiner::check_memory() {
 
 void Joiner::abandon_copy() {
   record_probe("copy_abandoned");
-  const MemoryUsage usage = server_.memory.get_usage();
+  const MemoryUsage usage = server_.memory.get_growth_usage();
   write_warning("abandoned the copy of range {}: rows take {} of {} bytes; {}", to_underlying(config_.id),
                 usage.used_bytes, usage.limit_bytes, usage.describe_remedy());
   is_copy_abandoned_ = true;

@@ -46,6 +46,10 @@ void JoinerLog::mark_file_synced(Epoch epoch, uint64_t byte_count) {
   if (EpochFile* file = find_element(files_, epoch, &EpochFile::epoch)) file->synced_bytes = byte_count;
 }
 
+void JoinerLog::mark_member_file_synced(Epoch epoch, uint64_t byte_count) {
+  if (EpochFile* file = find_element(files_, epoch, &EpochFile::epoch)) file->member_bytes = byte_count;
+}
+
 void JoinerLog::discard_before(Epoch epoch) {
   for (; !segments_.empty() && segments_.front().last_epoch < epoch; segments_.pop_front()) {
     server_.joiner_log_bytes -= segments_.front().used_bytes + segments_.front().wasted_bytes;
@@ -65,7 +69,7 @@ JoinerLogReader::JoinerLogReader(const JoinerLog& log, const RangeConfig& range)
     if (name.kind == DataFileKind::kJoinerLog) parts_.push_back({directory.get_path(name), min_byte_count});
   }
   for (const auto& segment : log.segments_) parts_.push_back({.segment = segment});
-  for (const auto& [file, epoch, synced_bytes] : log.files_) {
+  for (const auto& [file, epoch, synced_bytes, member_bytes] : log.files_) {
     if (synced_bytes > 0) parts_.push_back({*held_files_.emplace_back(file), synced_bytes});
   }
 }

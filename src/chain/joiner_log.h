@@ -18,6 +18,7 @@ class JoinerLog {
     DataFile file;
     Epoch epoch{};
     uint64_t synced_bytes = 0;
+    uint64_t member_bytes = 0;  // The same for the file of a SyncedEpochWriter, which this process never reads.
   };
 
   explicit JoinerLog(const ServerContext& server) : server_(server) {}
@@ -31,6 +32,7 @@ class JoinerLog {
   DataFile add_file(const RangeConfig& config);
   /// Only then is the file of `epoch` read. Before its first sync it may not exist, and nothing in it was echoed.
   void mark_file_synced(Epoch epoch, uint64_t byte_count);
+  void mark_member_file_synced(Epoch epoch, uint64_t byte_count);
   /// Releases the segments and files that hold only frames received before `epoch`.
   void discard_before(Epoch epoch);
   /// Makes reads fail until discard_before(`epoch`). A rebuild would take a discarded log for an epoch without entries.

@@ -159,6 +159,14 @@ void Replica::stop_serving() {
   if (auto log = role_ ? role_->release_log() : nullptr) idle_log_ = std::move(log);
   if (idle_log_ && idle_log_->get_persistence() != nullptr) idle_log_->get_persistence()->set_observer({});
   role_.reset();
+  auto* synced_writer = idle_log_ ? dynamic_cast<SyncedEpochWriter*>(idle_log_->get_persistence()) : nullptr;
+  if (synced_writer == nullptr || has_synced_snapshot()) return;
+  // The log must not come to end in a snapshot that the stop marker may lack. Only the first copy of a range may take
+  // the disk's time ahead of its turn.
+  if (compute_snapshot_rank(config_, server_.id) <= 1 && !server_.directory.has_replaceable_snapshot(config_))
+    early_snapshot_ = synced_writer->release_replica_writer();
+  if (early_snapshot_) early_snapshot_->set_observer({});
+  idle_log_->set_persistence(nullptr);
 }
 
 bool Replica::prepare_snapshot_replacement() {
@@ -176,7 +184,8 @@ std::unique_ptr<ReplicaWriter> Replica::start_final_snapshot() {
   auto* synced_writer = dynamic_cast<SyncedEpochWriter*>(idle_log_->get_persistence());
   auto writer = synced_writer != nullptr ? synced_writer->release_replica_writer() : nullptr;
   // If the server crashes before its stop marker, this file takes the place of `synced_snapshot_` in a rebuild.
-  const Epoch epoch = writer ? config_.epoch : std::max(kFirstEpoch, synced_snapshot_.epoch);
+  const bool is_synced_member = config_.is_synced() && config_.has_member(server_.id);
+  const Epoch epoch = is_synced_member ? config_.epoch : std::max(kFirstEpoch, synced_snapshot_.epoch);
   if (early_snapshot_) {
     record_probe("early_snapshot_completed");
     writer = release_early_snapshot();

@@ -42,6 +42,9 @@ class Replica {
   [[nodiscard]] const ReplicaWriter* get_early_snapshot() const { return early_snapshot_.get(); }
   /// Ends the role for good. get_log() then returns the most advanced complete replica, or null.
   void stop_serving();
+  /// Whether some acknowledged entries are on disk only in the snapshot of a synced epoch. Otherwise the logs have all
+  /// that this server has synced. After stop_serving(), no log comes to end in a snapshot.
+  [[nodiscard]] bool has_synced_snapshot() const { return synced_snapshot_.file != nullptr; }
   /// Call it after stop_serving(). Returns whether the final snapshot will replace another one in the data directory.
   /// If so, it ends the writes of a synced epoch, which would compete for the free space.
   bool prepare_snapshot_replacement();

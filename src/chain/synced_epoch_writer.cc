@@ -83,6 +83,7 @@ void SyncedEpochWriter::handle_snapshot_sync() {
 }
 
 void SyncedEpochWriter::handle_log_sync() {
+  joiner_log_.mark_member_file_synced(epoch_, log_file_->get_synced_bytes());
   if (log_end_bytes_ && log_file_->get_synced_bytes() >= *log_end_bytes_) log_file_.reset();
   notify_observer();
 }

@@ -99,7 +99,7 @@ class DataDirectory {
   /// Whether data or a stop marker remains, so that the next process would start from the stored map.
   [[nodiscard]] bool has_data_files() const;
   /// Whether the stop marker of the earlier process `server` lists no snapshot of `range`, as after a SIGKILL during
-  /// its save. That process has then logged nothing as a member: see OrderlyStop.
+  /// its save. It then lists all that the process has logged as a member: see OrderlyStop.
   [[nodiscard]] bool has_stopped_without_snapshot(ServerId server, const RangeConfig& range) const;
   /// Whether the earlier process `server` stopped before its first map, and left nothing but its marker.
   [[nodiscard]] bool has_stopped_without_map(ServerId server) const;

@@ -13,8 +13,8 @@ inline constexpr uint32_t kSnapshotRankCount = 4;
 /// Returns when `server` writes its replica of `range`, relative to its other replicas: lower ranks come first.
 ///
 /// Invariant: a range has exactly one member of rank 0 or 1, and those are spread evenly over the servers. A third of
-/// the servers' writes therefore puts every range on a disk, or half of a pair's. Rank 0 follows the planned chain,
-/// so it does not change while servers that stop together leave the chain one after another.
+/// the servers' writes therefore puts every range on a disk, or up to two thirds of a pair's. Rank 0 follows the
+/// planned chain, so it does not change while servers that stop together leave the chain one after another.
 inline uint32_t compute_snapshot_rank(const RangeConfig& range, ServerId server) {
   if (!range.has_member(server)) return kSnapshotRankCount - 1;
   std::vector<ServerId> members = range.members;

@@ -11,6 +11,12 @@ namespace chainps {
 struct SavedFile {
   std::string name;
   uint64_t byte_count = 0;  // Its chained record checksums are valid up to here.
+
+  static SavedFile describe_file(const std::string& path, uint64_t byte_count) {
+    return {path.substr(path.rfind('/') + 1), byte_count};
+  }
+
+  bool operator==(const SavedFile&) const = default;
 };
 
 /// The content of a stop marker since format version 3: the files that hold the final state of a stopped server. It

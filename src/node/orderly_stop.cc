@@ -11,25 +11,30 @@ namespace chainps {
 namespace {
 /// A save that takes less writes only its complete marker.
 constexpr Duration kPartialMarkerInterval = 500ms;
+constexpr uint32_t kLogTier = 0;
+/// The lower tiers precede the first marker.
+constexpr uint32_t kFirstRankedTier = 2;
 }  // namespace
 
 OrderlyStop::OrderlyStop(const ServerContext& server, std::vector<std::unique_ptr<Replica>> replicas,
                          MapVersion map_version)
     : server_(server),
+      replicas_(std::move(replicas)),
       map_version_(map_version),
       saver_timer_(server.transport, [this] { start_savers(); }),
-      rank_token_(server.disk.rank_tokens.front()),
       next_marker_time_(server.transport.get_time() + kPartialMarkerInterval) {
-  for (const auto& replica : replicas) replica->stop_serving();
-  for (auto& replica : replicas) {
-    const RangeConfig& config = replica->get_config();
-    const JoinerLog& log = replica->get_joiner_log();
-    const bool has_log =
-        log.get_segment_count() > 0 || !log.get_files().empty() || config.has_synced_participant(server.id);
+  for (const auto& replica : replicas_) replica->stop_serving();
+  for (const auto& replica : replicas_) {
+    saves_.push_back({replica.get(), ReplicaSaver::Part::kJoinerLog, kLogTier});
+    if (replica->get_log() == nullptr) continue;
     const bool is_replacement = !server.is_durable() && replica->prepare_snapshot_replacement();
-    const uint32_t rank = replica->get_log() != nullptr ? compute_snapshot_rank(config, server.id) : 0;
-    const uint32_t group = is_replacement ? 2 : has_log ? 0 : 1;
-    saves_.push_back({std::move(replica), group * kSnapshotRankCount + rank, has_log, is_replacement});
+    // With disk durability, the files of every range continue in a snapshot.
+    uint32_t tier = is_replacement ? kLogTier + 1 : kLogTier;
+    if (!replica->has_synced_snapshot() && !server.is_durable()) {
+      tier = kFirstRankedTier + compute_snapshot_rank(replica->get_config(), server.id) +
+             (is_replacement ? kSnapshotRankCount : 0);
+    }
+    saves_.push_back({replica.get(), ReplicaSaver::Part::kSnapshot, tier, is_replacement});
   }
   std::ranges::stable_sort(saves_, {}, &PlannedSave::tier);
   if (server.is_durable()) return;
@@ -57,8 +62,10 @@ void OrderlyStop::add_progress(SaveProgress& progress) const {
     }
     // The process exits after the complete marker, so no replica may then remain only in memory.
     CHAINPS_CHECK(!progress.are_files_durable);
-    // With disk durability, every range has logs.
-    if (saves_[index].has_log || server_.is_durable()) progress.may_write_marker = false;
+    if (saves_[index].tier < kFirstRankedTier) progress.may_write_marker = false;
+    for (const JoinerLog::EpochFile& log : saves_[index].replica->get_joiner_log().get_files()) {
+      if (log.member_bytes > 0) progress.marker.files.push_back(SavedFile::describe_file(*log.file, log.member_bytes));
+    }
   }
 }
 
@@ -74,7 +81,7 @@ void OrderlyStop::restart_save() {
   record_probe("save_restarted");
   ++restart_count_;
   unfinished_tier_ = 0;
-  listed_file_count_ = 0;
+  listed_files_.clear();
   is_writing_marker_ = false;
   has_checked_synced_snapshots_ = true;  // They may be missing, so they replace nothing.
   for (ReplicaSaver& saver : savers_) saver.restart_writes();
@@ -86,7 +93,7 @@ void OrderlyStop::remove_replaced_snapshots() {
   // The next process finds the replacements only through the stored map.
   CHAINPS_CHECK(server_.stored_map_version >= map_version_);
   if (!std::exchange(has_checked_synced_snapshots_, true)) {
-    for (const PlannedSave& save : saves_) save.replica->remove_replaced_snapshots(nullptr);
+    for (const auto& replica : replicas_) replica->remove_replaced_snapshots(nullptr);
   }
   for (size_t index = 0; index < savers_.size(); ++index) {
     if (const DataFile file = savers_[index].take_saved_snapshot())
@@ -108,7 +115,7 @@ void OrderlyStop::start_savers() {
     if (save.tier > permitted_tier_) break;
     const bool is_sequential = save.is_replacement && !has_space_for_all_replicas_;
     if (is_sequential && (save.tier != exclusive_tier_ || !is_map_stored || active_count > 0)) break;
-    savers_.emplace_back(server_, *save.replica, [this] { saver_timer_.fire_within(0s); });
+    savers_.emplace_back(server_, *save.replica, save.part, [this] { saver_timer_.fire_within(0s); });
     if (restart_count_ > 0) savers_.back().restart_writes();
     if (!savers_.back().is_finished()) ++active_count;
   }
@@ -122,11 +129,11 @@ void OrderlyStop::write_marker(const SaveProgress& progress) {
   const StopMarker& marker = progress.marker;
   const TimePoint now = server_.transport.get_time();
   if (!progress.are_files_durable) {
-    if (marker.files.size() <= listed_file_count_ || now < next_marker_time_) return;
+    if (marker.files.empty() || marker.files == listed_files_ || now < next_marker_time_) return;
     record_probe("partial_stop_marker");
   }
   is_writing_marker_ = true;
-  listed_file_count_ = marker.files.size();
+  listed_files_ = marker.files;
   next_marker_time_ = now + kPartialMarkerInterval;
   if (!writes_files()) return handle_marker_write(restart_count_, /*is_complete=*/true, {});
   // Even without a map this server may be a joiner. Its marker then proves to a rebuild that its log is empty.
@@ -142,7 +149,7 @@ void OrderlyStop::handle_marker_write(uint64_t restart_count, bool is_complete, 
   if (restart_count != restart_count_) return;  // That marker lists the files of an abandoned save.
   is_writing_marker_ = false;
   if (!status.is_ok()) {
-    listed_file_count_ = 0;
+    listed_files_.clear();
     return server_.directory.record_write_error(status);
   }
   if (!is_complete) return;

@@ -31,8 +31,9 @@ struct SaveProgress {
 /// SIGKILL may end the save at any time. The whole process therefore saves one *tier* of replicas after another, in the
 /// order of compute_snapshot_rank(), and replaces the marker as files become durable.
 ///
-/// Invariant: a marker lacks only the snapshots of ranges of which the server has no log. A rebuild notices a missing
-/// snapshot, but would take a missing log for an epoch without entries. The replicas with logs thus come first.
+/// Invariant: of each range, a marker lists the joiner log, and either the final snapshot or every entry that the
+/// server has synced as a member. A rebuild notices a missing snapshot, but would take a missing log for an epoch
+/// without entries. Joiner logs thus come first, and then the replicas whose logs continue in a snapshot.
 ///
 /// Until a restart's repair ends, the directory also has the snapshots of the previous stop. Each is removed once its
 /// replacement is durable. Unless both saves fit, the process writes these replacements one at a time.
@@ -45,7 +46,7 @@ class OrderlyStop {
   OrderlyStop(const ServerContext& server, std::vector<std::unique_ptr<Replica>> replicas, MapVersion map_version);
 
   /// Whether the thread had a role, an idle replica or a joiner log in any range.
-  [[nodiscard]] bool holds_data() const { return !saves_.empty(); }
+  [[nodiscard]] bool holds_data() const { return !replicas_.empty(); }
   /// Call it on each thread, in the order of their indexes.
   void add_progress(SaveProgress& progress) const;
   /// Call it on each thread, with the progress of all. No replica is written before the first call.
@@ -60,10 +61,10 @@ class OrderlyStop {
 
  private:
   struct PlannedSave {
-    std::unique_ptr<Replica> replica;
+    Replica* replica = nullptr;
+    ReplicaSaver::Part part{};
     uint32_t tier = 0;
-    bool has_log = false;
-    bool is_replacement = false;  // Of an inherited snapshot.
+    bool is_replacement = false;  // Of an earlier snapshot.
   };
 
   [[nodiscard]] bool is_saved(size_t index) const { return index < savers_.size() && savers_[index].is_finished(); }
@@ -73,15 +74,15 @@ class OrderlyStop {
   void handle_marker_write(uint64_t restart_count, bool is_complete, const Status& status);
 
   const ServerContext& server_;
+  std::vector<std::unique_ptr<Replica>> replicas_;
   std::vector<PlannedSave> saves_;  // In the order of their tiers.
   MapVersion map_version_;
   std::deque<ReplicaSaver> savers_;  // Of the first elements of `saves_`.
   Timer saver_timer_;
-  std::shared_ptr<void> rank_token_;  // Keeps the snapshots of synced epochs from starting ahead of their tiers.
   std::optional<uint32_t> permitted_tier_;
   std::optional<uint32_t> exclusive_tier_;  // The threads with a lower index have finished it.
   uint32_t unfinished_tier_ = 0;
-  size_t listed_file_count_ = 0;  // In the latest marker.
+  std::vector<SavedFile> listed_files_;  // In the latest marker.
   TimePoint next_marker_time_;
   uint64_t restart_count_ = 0;
   bool has_space_for_all_replicas_ = false;

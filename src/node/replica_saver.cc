@@ -5,29 +5,29 @@
 
 namespace chainps {
 
-ReplicaSaver::ReplicaSaver(const ServerContext& server, Replica& replica, std::function<void()> on_progress)
-    : server_(server), replica_(replica), on_progress_(std::move(on_progress)) {
+ReplicaSaver::ReplicaSaver(const ServerContext& server, Replica& replica, Part part, std::function<void()> on_progress)
+    : server_(server), replica_(replica), part_(part), on_progress_(std::move(on_progress)) {
   // A role could acknowledge an entry that the saved files lack.
   CHAINPS_CHECK(replica.get_role() == nullptr);
-  if (replica.get_log() != nullptr)
-    replica_writer_ = dynamic_cast<ReplicaWriter*>(replica.get_log()->get_persistence());
+  if (part == Part::kJoinerLog) {
+    save_joiner_log();
+    return;
+  }
+  replica_writer_ = dynamic_cast<ReplicaWriter*>(replica.get_log()->get_persistence());
   if (!server.is_durable() || replica_writer_ == nullptr) {
     own_writer_ = replica.start_final_snapshot();
     replica_writer_ = own_writer_.get();
   }
-  if (replica_writer_ != nullptr) replica_writer_->set_observer([this] { handle_snapshot_sync(); });
-  save_joiner_log();
+  replica_writer_->set_observer([this] { handle_snapshot_sync(); });
 }
 
 void ReplicaSaver::restart_writes() {
   files_.clear();
   saved_snapshot_.reset();
   is_snapshot_saved_ = false;
-  if (replica_writer_ != nullptr) {
-    replica_writer_->suspend_writes();
-    replica_writer_->start_snapshot();
-  }
-  save_joiner_log();
+  if (part_ == Part::kJoinerLog) return save_joiner_log();
+  replica_writer_->suspend_writes();
+  replica_writer_->start_snapshot();
 }
 
 void ReplicaSaver::save_joiner_log() {
@@ -39,7 +39,7 @@ void ReplicaSaver::save_joiner_log() {
 }
 
 void ReplicaSaver::add_file(const DataFile& file, uint64_t byte_count) {
-  files_.push_back({file->substr(file->rfind('/') + 1), byte_count});
+  files_.push_back(SavedFile::describe_file(*file, byte_count));
 }
 
 void ReplicaSaver::handle_snapshot_sync() {

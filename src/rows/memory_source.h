@@ -77,7 +77,7 @@ class MemorySource {
 
   /// Lowers the limit of get_growth_usage() to what the disk can save now, with the space that other files leave.
   void set_growth_limit_bytes(size_t byte_count) { growth_limit_bytes_.store(byte_count, std::memory_order_relaxed); }
-  /// The usage that admits new rows. Copies follow get_usage(), because a full disk must not stop repairs.
+  /// The usage that admits new rows and moves. Repairs follow get_usage(), because a full disk must not stop them.
   [[nodiscard]] MemoryUsage get_growth_usage() const {
     MemoryUsage usage = get_usage();
     usage.limit_bytes = std::min<uint64_t>(usage.limit_bytes, growth_limit_bytes_.load(std::memory_order_relaxed));

@@ -32,10 +32,8 @@ dev_t read_device(fs::path path) {
   return status.st_dev;
 }
 
-/// With memory durability, the managers take one after each restart from files, whatever the interval.
 bool has_periodic_checkpoints_on(dev_t device, const ClusterFile& cluster) {
-  return (cluster.checkpoint_interval_s > 0 || cluster.durability == Durability::kMemory) &&
-         !is_object_location(cluster.checkpoint_directory.native()) &&
+  return cluster.checkpoint_interval_s > 0 && !is_object_location(cluster.checkpoint_directory.native()) &&
          read_device(cluster.checkpoint_directory) == device;
 }
 
@@ -200,7 +198,7 @@ uint64_t Capacity::hold_space(const DiskDemand& demand) {
   if (held_bytes < required_bytes || held_bytes > required_bytes + 2 * headroom_bytes)
     reserve_file_.resize_file(std::min(required_bytes + headroom_bytes, usable_bytes));
   // A row takes at least as much memory as disk space. DiskBudget makes the pushes to synced replicas wait instead.
-  const uint64_t growth_limit_bytes = memory_.get_allocated_bytes() + subtract_or_zero(usable_bytes, required_bytes);
+  const uint64_t growth_limit_bytes = subtract_or_zero(memory_.get_allocated_bytes() + usable_bytes, required_bytes);
   memory_.set_growth_limit_bytes(demand.has_unsaved_replica && demand.admits_workers ? growth_limit_bytes : SIZE_MAX);
   return missing_bytes;
 }

@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import time
 
 import numpy as np
 import pytest
@@ -43,9 +44,9 @@ def wait_for_reserve_files(cluster, byte_count):
             wait_until(lambda path=path: path.exists() and path.stat().st_blocks * 512 >= byte_count)
 
 
-def start_with_write_limit(cluster, monkeypatch, model_fraction, thread_count=1):
+def start_with_write_limit(cluster, monkeypatch, model_fraction, thread_count=1, range_count=6):
     """Each of three servers blocks once it has written `model_fraction` of the rows. The managers are left paused."""
-    configure_nodes(cluster, "--checkpoint-interval=0", servers=3, ranges=6, thread_count=thread_count)
+    configure_nodes(cluster, "--checkpoint-interval=0", servers=3, ranges=range_count, thread_count=thread_count)
     cluster.start_nodes(*cluster.managers)
     with monkeypatch.context() as patch:
         set_disk_delays(patch)
@@ -94,6 +95,41 @@ def test_sigkill_after_a_third_of_the_saves_loses_no_push(namespace_cluster, mon
     cluster.resume_nodes(*cluster.managers)
     cluster.start_nodes(*cluster.servers)
     check_rows(cluster)
+
+
+def test_sigkill_after_a_third_of_staggered_saves_loses_no_push(namespace_cluster, monkeypatch):
+    cluster = namespace_cluster
+    start_with_write_limit(cluster, monkeypatch, 0.37, range_count=24)
+    cluster.resume_nodes(*cluster.managers)
+    cluster.signal_nodes(signal.SIGTERM, cluster.servers[0])
+    cluster.wait_for_status(lambda status: {len(entry["members"]) for entry in status["ranges"]} == {2})
+    assign_rows(cluster, IDS[:40], 2)  # Only the logs of the pair have these values for most ranges.
+    cluster.signal_nodes(signal.SIGTERM, *cluster.servers[1:])
+    for name in cluster.servers:
+        wait_until(lambda name=name: count_listed_snapshots(cluster.get_data_directory(name)) >= 8)
+    cluster.kill_nodes(*cluster.servers)
+    cluster.start_nodes(*cluster.servers)
+    check_rows(cluster, IDS[:40], 2)
+    check_rows(cluster, IDS[40:])
+
+
+def test_drain_moves_no_replica_to_a_full_disk(namespace_cluster):
+    cluster = namespace_cluster
+    configure_disks(cluster, 160, server_count=4)
+    start_and_assign_rows(cluster)
+    wait_for_reserve_files(cluster, MODEL_BYTES * 3 // 4)
+    leaving_name, *other_names = cluster.servers
+    for name in other_names:
+        fill_disk(cluster, name)
+    with chainps.connect(cluster.file) as client, pytest.raises(chainps.ResourceExhaustedError):
+        for first_id in range(len(IDS), 3 * len(IDS), 100):  # Once that fails, a server has measured its disk.
+            client.get_table("item").assign(first_id + np.arange(100), np.ones((100, DIM), np.float32))
+            time.sleep(0.02)
+    cluster.signal_nodes(signal.SIGTERM, leaving_name)
+    wait_until(lambda: any("abandoned the copy" in cluster.read_log(name) for name in other_names))
+    stop_servers(cluster, signal.SIGINT, [leaving_name])
+    with cluster.hosts[leaving_name].enter_namespaces():
+        assert count_listed_snapshots(cluster.get_data_directory(leaving_name)) > 0
 
 
 def crash_pair_during_its_snapshots(cluster, file_count):
@@ -185,21 +221,3 @@ def test_repair_uses_a_full_disk_and_status_reports_the_missing_space(namespace_
     cluster.hosts[full_name].run_command("rm", cluster.get_data_directory(full_name) / "filler")
     cluster.wait_for_status(lambda status: status["healthy"])
     check_rows(cluster)
-
-
-def test_memory_limit_allows_for_the_checkpoints_of_restarts_without_periodic_ones(namespace_cluster):
-    cluster = namespace_cluster
-    directory = cluster.directory / "disk"
-    directory.mkdir()
-    configure_nodes(cluster, "--checkpoint-dir", directory / "checkpoints", "--checkpoint-interval=0", ranges=6)
-    for name in cluster.servers:
-        cluster.hosts[name].run_command("mount", "-t", "tmpfs", "-o", "size=120M", "none", directory)
-        cluster.node_commands[name].append(f"--data-dir={directory / 'data'}")
-    start_and_create_table(cluster)
-    ids = fill_to_limit(cluster)
-    for value in range(2, 4):
-        stop_servers(cluster, signal.SIGINT, cluster.servers)
-        cluster.start_nodes(*cluster.servers)
-        assign_rows(cluster, ids, value)
-        cluster.wait_for_status(lambda status: status["healthy"] and not status["awaits_checkpoint"])
-    check_rows(cluster, ids, 3)

@@ -221,7 +221,7 @@ class RebuildPlanner {
     return replica;
   }
 
-  /// Whether the save of `writer` has ended before its replica of the range. It has then logged no synced entry.
+  /// Whether the save of `writer` has ended before its replica of the range. Its logs then have all that it synced.
   [[nodiscard]] bool has_stopped_without_snapshot(ServerId writer) const {
     if (is_durable() || !map_.is_stopped(writer)) return false;
     const auto& positions = stored_replicas_.file_positions;

@@ -52,5 +52,45 @@ TEST(InterruptedSave, ARebuildPassesASyncedEpochThatNoMemberHasAdopted) {
   });
 }
 
+/// Whether the marker of `server` lists the snapshots of all ranges of `map` that it heads.
+bool has_saved_first_copies(const SimulatedServer& server, const ClusterMap& map) {
+  const auto marker =
+      std::ranges::find_if(server.data_disk.files, [](const auto& entry) { return entry.first.ends_with(".stopped"); });
+  if (marker == server.data_disk.files.end()) return false;
+  const std::vector<std::byte>& content = marker->second->content;
+  const std::string_view text(reinterpret_cast<const char*>(content.data()), content.size());
+  return std::ranges::all_of(map.ranges, [&](const RangeConfig& range) {
+    return range.members.front() != server.info.id ||
+           text.find(fmt::format("{:016x}.snapshot", range.arc.last)) != std::string_view::npos;
+  });
+}
+
+TEST(InterruptedSave, TheLogsOfAPairCompleteTheSnapshotsOfTheFirstServerToStop) {
+  run_scenario({.cluster = {.server_count = 3, .range_count = 24}}, [](Scenario& scenario) {
+    const std::vector<SimulatedServer*> servers = scenario.cluster.list_live_servers();
+    const ClusterMap map = scenario.cluster.get_map();
+    const auto kill_servers_with_first_copies = [&] {
+      for (SimulatedServer* server : servers) {
+        if (server->is_alive() && has_saved_first_copies(*server, map)) server->crash();
+      }
+      return std::ranges::none_of(servers, &SimulatedServer::is_alive);
+    };
+    for (SimulatedServer* server : servers) server->data_disk.added_latency = 20ms;
+    servers[0]->data_disk.added_latency = 600ms;
+    begin_server_stop(scenario, *servers[0]);
+    scenario.wait_until("the synced epoch", [&] { return scenario.get_range().is_synced(); });
+    scenario.train_for(scenario.scheduler.get_random().draw_duration(20ms, 200ms));
+    for (SimulatedServer* server : {servers[1], servers[2]}) {
+      server->data_disk.added_latency = 600ms;
+      begin_server_stop(scenario, *server);
+    }
+    scenario.wait_until("the first copies", kill_servers_with_first_copies);
+    for (SimulatedServer* server : servers) server->data_disk.added_latency = {};
+    restore_power(scenario.cluster);
+    scenario.wait_for_repair();
+    scenario.expect_progress();
+  });
+}
+
 }  // namespace
 }  // namespace chainps::simulation
