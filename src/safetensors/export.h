@@ -15,6 +15,7 @@ struct ExportOptions {
   uint64_t max_shard_bytes = UINT64_MAX;
   std::function<void(const std::string& line)> report_progress;  // Is called at most once a second, on any thread.
   std::stop_token stop_token;
+  bool hashes_files = false;
 };
 
 struct ExportPlan {
@@ -41,11 +42,15 @@ class RowSource {
   virtual void read_range(size_t range_index, const RecordSink& sink) = 0;
 };
 
+/// The results of hash_file(), by location.
+using FileHashes = std::map<std::string, uint64_t>;
+
 struct ExportSummary {
   std::string path;  // Of the only file, or of the index.
   uint64_t row_count = 0;
   uint64_t deleted_id_count = 0;
   uint64_t byte_count = 0;
+  FileHashes hashes;  // Only with ExportOptions::hashes_files.
 };
 
 /// Writes the values of `checkpoint` to safetensors files in `output_location`, which must be new or empty. The file

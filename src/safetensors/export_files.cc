@@ -89,6 +89,12 @@ void ExportFiles::write_bytes(const std::vector<ExportLayout::Extent>& tensor, u
   }
 }
 
+std::map<std::string, uint64_t> ExportFiles::hash_files() const {
+  std::map<std::string, uint64_t> hashes;
+  for (const std::string& name : names_) hashes[join_location(location_, name)] = hash_file(get_partial_path(name));
+  return hashes;
+}
+
 std::string ExportFiles::publish_files() {
   std::string location;
   for (; uploaded_count_ < names_.size(); ++uploaded_count_) {

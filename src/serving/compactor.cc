@@ -3,11 +3,13 @@
 #include "base/log.h"
 #include "os/polling.h"
 #include "serving/compaction.h"
+#include "storage/storage.h"
 
 namespace chainps {
 
-Compactor::Compactor(const Publication& publication, std::vector<VersionManifest> path, ExportOptions options)
-    : publication_(publication), path_(std::move(path)), options_(std::move(options)) {
+Compactor::Compactor(const Publication& publication, std::vector<VersionManifest> path, FileHashes hashes,
+                     ExportOptions options)
+    : publication_(publication), path_(std::move(path)), hashes_(std::move(hashes)), options_(std::move(options)) {
   options_.stop_token = stop_source_.get_token();
   result_ = std::async(std::launch::async, &Compactor::compact_versions, this);
 }
@@ -36,6 +38,10 @@ ExportSummary Compactor::compact_versions() {
   ExportSummary summary = publication_.write_export(manifest, [&](const std::string& location) {
     return compact_exports(locations, location, options_, wait_while_paused);
   });
+  // Invariant: no damage passes into a full version, which every later one would copy. The format has no checksums.
+  for (const auto& [location, hash] : hashes_) {
+    if (hash_file(location, wait_while_paused) != hash) throw_error(StatusCode::kDataLoss, "{} is damaged", location);
+  }
   publication_.add_version(manifest);
   if (report_line) {
     report_line(fmt::format("Compacted versions {} to {} in {:.1f} s: {} rows and {} bytes.", path_.front().version,

@@ -13,8 +13,9 @@ namespace chainps {
 /// previous full one. The destructor cancels it.
 class Compactor {
  public:
-  /// `path` is a full version and its deltas.
-  Compactor(const Publication& publication, std::vector<VersionManifest> path, ExportOptions options);
+  /// `path` is a full version and its deltas, and `hashes` are those of their files as they were written.
+  Compactor(const Publication& publication, std::vector<VersionManifest> path, FileHashes hashes,
+            ExportOptions options);
   ~Compactor() { stop_source_.request_stop(); }
   Compactor(const Compactor&) = delete;
   Compactor& operator=(const Compactor&) = delete;
@@ -31,6 +32,7 @@ class Compactor {
 
   const Publication& publication_;
   const std::vector<VersionManifest> path_;
+  const FileHashes hashes_;
   ExportOptions options_;
   std::stop_source stop_source_;
   std::atomic<TimePoint> resume_time_ = TimePoint::min();

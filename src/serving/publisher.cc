@@ -105,7 +105,7 @@ class Publisher {
                         delta_bytes_ > std::max(kMaxDeltaBytesPerFullByte * full_bytes_, kMinCompactedDeltaBytes);
     if (compactor_ || !is_due || deltas_.empty() || published_count_ == options_.version_count) return;
     deltas_.insert(deltas_.begin(), last_full_);
-    compactor_.emplace(publication_, std::exchange(deltas_, {}), options_.export_options);
+    compactor_.emplace(publication_, std::exchange(deltas_, {}), std::exchange(hashes_, {}), options_.export_options);
     full_time_ = now;
     delta_bytes_ = 0;
   }
@@ -116,6 +116,7 @@ class Publisher {
     if (!summary) return;
     last_full_ = compactor_->get_manifest();
     full_bytes_ = summary->byte_count;
+    hashes_.insert(summary->hashes.begin(), summary->hashes.end());
     compactor_.reset();
   } catch (const Error& error) {
     write_warning("cannot compact version {}: {}", compactor_->get_manifest().version, error.what());
@@ -152,7 +153,9 @@ class Publisher {
     if (version.is_full()) {
       full_time_ = start_time;
       full_bytes_ = summary.byte_count;
+      hashes_.clear();
     }
+    hashes_.insert(summary.hashes.begin(), summary.hashes.end());
     delta_bytes_ = version.is_full() ? 0 : delta_bytes_ + summary.byte_count;
     written_version_ = version;
     add_written_version();
@@ -217,6 +220,7 @@ class Publisher {
   uint64_t full_bytes_ = 0;
   std::vector<VersionManifest> deltas_;  // Since the version of `compactor_`, or else since `last_full_`.
   uint64_t delta_bytes_ = 0;
+  FileHashes hashes_;  // Of the files that the next compaction reads.
   std::optional<Compactor> compactor_;
   uint64_t published_count_ = 0;
   bool is_superseded_ = false;
@@ -225,7 +229,9 @@ class Publisher {
 }  // namespace
 
 void publish_versions(const ClusterFile& cluster, const PublishOptions& options) {
-  Publisher(cluster, options).run_loop();
+  PublishOptions hashing_options = options;
+  hashing_options.export_options.hashes_files = options.version_count > 1;  // A single version is never compacted.
+  Publisher(cluster, hashing_options).run_loop();
 }
 
 }  // namespace chainps

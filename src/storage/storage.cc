@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "os/parallel.h"
 #include "os/path_checks.h"
 #include "os/polling.h"
@@ -13,17 +14,6 @@
 namespace chainps {
 
 namespace {
-
-bool has_equal_content(const RandomAccessFile& file, const RandomAccessFile& other) {
-  constexpr size_t kReadBytes = 8 * kMiB;
-  if (file.get_size() != other.get_size()) return false;
-  for (uint64_t offset = 0; offset < file.get_size(); offset += kReadBytes) {
-    if (!std::ranges::equal(file.read_range(offset, kReadBytes).get_bytes(),
-                            other.read_range(offset, kReadBytes).get_bytes()))
-      return false;
-  }
-  return true;
-}
 
 /// Returns false as S3Client::try_create_object() does.
 bool try_upload_object(const RandomAccessFile& file, const std::string& url) {
@@ -70,10 +60,21 @@ Buffer RandomAccessFile::read_range(uint64_t offset, size_t byte_count) const {
   return byte_count > 0 ? client_.read_range(location_, version_, offset, byte_count) : Buffer();
 }
 
+uint64_t hash_file(const std::string& location, const std::function<void()>& before_read) {
+  constexpr size_t kReadBytes = 8 * kMiB;
+  const RandomAccessFile file(location);
+  uint64_t hash = 0;
+  for (uint64_t offset = 0; offset < file.get_size(); offset += kReadBytes) {
+    if (before_read) before_read();
+    hash = hash_bytes(file.read_range(offset, kReadBytes).get_bytes(), hash);
+  }
+  return hash;
+}
+
 void upload_file(const std::filesystem::path& path, const std::string& location) {
   if (is_object_location(location)) {
     const RandomAccessFile file(path);
-    if (!try_upload_object(file, location) && !has_equal_content(file, RandomAccessFile(location)))
+    if (!try_upload_object(file, location) && hash_file(path) != hash_file(location))
       throw_error(StatusCode::kConflict, "{} already exists with another content", location);
     return remove_location(path);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,9 @@ class RandomAccessFile {
   S3Client client_;
   ObjectVersion version_;  // Only an object has an ETag.
 };
+
+/// Reads the whole file, and calls `before_read` before each part.
+uint64_t hash_file(const std::string& location, const std::function<void()>& before_read = {});
 
 /// Durably moves the local file at `path` to `location`. Throws kConflict if that is an object with another content.
 /// A directory must be on the same file system, and locked by the caller.

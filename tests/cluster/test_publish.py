@@ -328,24 +328,18 @@ def test_export_of_a_module_includes_its_imported_matrices(cluster, tmp_path):
     assert sorted(table.name for table in tables) == ["tower.bias", "tower.weight"]
 
 
-class DamagedValueError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=DamagedValueError, reason="safetensors files have no checksums")
 def test_compaction_does_not_copy_a_damaged_value(cluster, start_process, tmp_path):
     cluster.start("--replicas", 1, servers=1, ranges=1)
     output = tmp_path / "published"
     with chainps.connect(cluster.file) as client:
         client.create_table("item", 1).assign([0], [[12345]])
-    start_publisher(cluster, start_process, output, "--full-interval=5")
+    start_publisher(cluster, start_process, output, "--full-interval=3")
     (path, *_) = sorted(output.glob("*/model.safetensors"))
-    path.write_bytes(path.read_bytes().replace(np.float32(12345).tobytes(), np.float32(7).tobytes()))
-    if len(list(output.glob("*/"))) > 3:
-        pytest.skip("the compaction may have preceded the damage")
-    wait_until(lambda: sum(manifest["is_full"] for manifest in read_manifests(output)) > 1)
-    if chainps.open_export(output).get_table("item").pull([0]).item() != 12345:
-        raise DamagedValueError
+    with path.open("r+b") as file:
+        file.seek(file.read().index(np.float32(12345).tobytes()))
+        file.write(np.float32(7).tobytes())
+    wait_until(lambda: not path.exists())  # Two full versions have followed.
+    assert chainps.open_export(output).get_table("item").pull([0]).item() == 12345
 
 
 def test_follower_refuses_pulls_while_it_lacks_the_layers_of_its_rows(cluster, tmp_path):
