@@ -23,6 +23,12 @@ std::vector<ServerInfo> list_keepers(const ClusterMap& map) {
   return servers;
 }
 
+bool has_absent_holder(const CatalogEntry& entry, const std::vector<ServerInfo>& keepers) {
+  return std::ranges::any_of(entry.holders, [&](const std::string& name) {
+    return find_element(keepers, name, &ServerInfo::name) == nullptr;
+  });
+}
+
 CopyRepair::CopyRepair(Transport& transport, CheckpointHandover::LoopRunner run_loop, const ClusterMap& map,
                        CatalogEntry entry)
     : transport_(transport), run_loop_(std::move(run_loop)), entry_(std::move(entry)) {
@@ -35,11 +41,8 @@ CopyRepair::CopyRepair(Transport& transport, CheckpointHandover::LoopRunner run_
   }
   const std::optional<Manifest> manifest = status_.is_ok() ? read_manifest() : std::nullopt;
   if (!manifest) return;
-  const auto is_present = [&](const std::string& name) {
-    return find_element(servers, name, &ServerInfo::name) != nullptr;
-  };
   const bool has_further_copy = map.replica_count > 1 && manifest->source.servers.size() > map.replica_count &&
-                                std::ranges::all_of(entry_.holders, is_present);
+                                !has_absent_holder(entry_, servers);
   copy_count_ = map.replica_count + (has_further_copy ? 1 : 0);
   min_free_bytes_ = kReservedCheckpointCount * manifest->count_bytes() * map.replica_count / map.ring.size();
   for (size_t index = 0; index < manifest->ranges.size(); ++index) plan_range(map, manifest->ranges[index], index);

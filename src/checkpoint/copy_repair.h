@@ -6,6 +6,7 @@ namespace chainps {
 
 /// Returns the servers that may keep copies of checkpoints: the available ones that do not drain.
 std::vector<ServerInfo> list_keepers(const ClusterMap& map);
+bool has_absent_holder(const CatalogEntry& entry, const std::vector<ServerInfo>& keepers);
 
 /// Has servers download the files of one checkpoint on their own disks, until each range has enough copies. It relies
 /// on what they list. Every manager plans the same downloads, which the servers merge.

@@ -139,7 +139,14 @@ void set_checkpoint_pin(const ClusterFile& cluster, const std::string& location,
     throw_error(error.get_code(), "the catalog lists {:?} as pinned, but its pin file is not {}: {}", entry.directory,
                 is_pinned ? "written" : "removed", error.what());
   }
-  if (!is_pinned) call_catalog(request);
+  if (is_pinned) return;
+  call_catalog(request);
+  if (entry.origin != CheckpointOrigin::kPeriodic || entry.holders.empty()) return;
+  const std::vector<ServerInfo> servers = list_reachable_servers(cluster, timeout);
+  for (const std::string& name : entry.holders) {
+    if (find_element(servers, name, &ServerInfo::name) == nullptr)
+      write_warning("server {:?} is not reachable, and may keep its pin file; repeat this if it returns", name);
+  }
 }
 
 }  // namespace chainps

@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kCopyRepairPollInterval = 250ms;
 constexpr Duration kCopyRepairRetryDelay = 60s;
+/// A server that was evicted for a brief pause returns with its files.
+constexpr Duration kAbsentHolderDelay = 3s;
 /// Earlier servers would download a file whatever their free space.
 constexpr uint32_t kCopyRepairVersion = 5;
 
@@ -43,7 +45,15 @@ void CopyRepairDriver::repair_checkpoints(const std::stop_token& stop_token) try
   // Replicas and last copies come first.
   const ClusterMap map = query_map_();
   if (map.ranges.empty() || !is_settled(map) || !HandoverServers(map, catalog).leaving.empty()) return;
-  if (std::exchange(keepers_, list_keeper_ids(map)) != keepers_) next_attempt_times_.clear();
+  if (std::exchange(keepers_, list_keeper_ids(map)) != keepers_) {
+    next_attempt_times_.clear();
+    change_time_ = TimePoint::clock::now();
+  }
+  const auto awaits_holder = [keepers = list_keepers(map)](const auto& entry) {
+    return has_absent_holder(entry, keepers);
+  };
+  if (TimePoint::clock::now() < change_time_ + kAbsentHolderDelay && std::ranges::any_of(entries, awaits_holder))
+    return;
   std::erase_if(next_attempt_times_, [&](const auto& attempt) {
     return find_element(entries, attempt.first, &CatalogEntry::id) == nullptr;
   });

@@ -29,6 +29,7 @@ class CopyRepairDriver {
   MapQuery query_map_;
   std::vector<ServerId> keepers_;
   std::map<CheckpointId, TimePoint> next_attempt_times_;  // Of the checkpoints that were examined with `keepers_`.
+  TimePoint change_time_;                                 // Of `keepers_`.
   TimePoint map_check_time_;
   std::jthread thread_;
 };

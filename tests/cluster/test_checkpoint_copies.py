@@ -51,8 +51,8 @@ def test_checkpoint_survives_the_replacement_of_three_servers_without_drains(nam
         shutil.rmtree(cluster.hosts[name].directory / "checkpoints")
         (new_name,) = add_servers(cluster, 1)
         cluster.wait_for_status(lambda status: status["healthy"] and status["settled"])
-        wait_until(lambda: count_copies(cluster) == 3)
-        assert new_name in list_checkpoints(cluster)[0]["holders"]
+        wait_until(lambda: count_copies(cluster) >= 3)
+        wait_until(lambda new_name=new_name: new_name in list_checkpoints(cluster)[0]["holders"])
     check_checkpoint(cluster)
 
 

@@ -111,22 +111,35 @@ def test_checkpoint_does_not_expire_during_its_verification(fault_proxy, start_d
     wait_until(lambda: location not in [entry["location"] for entry in list_checkpoints(cluster)])
 
 
-@pytest.mark.parametrize("spelling", ["dots", "link", "copy"])
-def test_pin_under_another_path_keeps_an_increment_and_its_ancestors(start_deployment, tmp_path, spelling):
+@pytest.mark.parametrize("is_link", [False, True])
+def test_pin_under_another_spelling_of_the_path_keeps_the_checkpoint(cluster, tmp_path, is_link):
+    start_one_server(cluster, "--checkpoint-interval", 0)
+    assign_value(cluster, 3)
+    cluster.stop()  # It takes a periodic checkpoint.
+    start_one_server(cluster, "--checkpoint-interval", 0)
+    original = Path(list_checkpoints(cluster)[-1]["location"])
+    (tmp_path / "link").symlink_to(original)
+    path = tmp_path / "link" if is_link else original / ".." / original.name
+    cluster.run_command("rollback", "--to", path)
+    cluster.run_command("checkpoints", "pin", path)
+    assign_value(cluster, 7)
+    cluster.stop()
+    start_one_server(cluster, "--checkpoint-interval", 1)
+    wait_for_periodic_checkpoints(cluster, 3)
+    cluster.run_command("restore", path)
+    assert read_values(cluster) == {3}
+
+
+def test_restored_copy_of_an_increment_keeps_its_ancestors(start_deployment, tmp_path):
     cluster = start_deployment("--checkpoint-dir", tmp_path / "checkpoints", "--checkpoint-increments", 1)
     assign_value(cluster, 3)
     original = Path(pin_next_checkpoint(cluster, is_increment=True))
-    path = {"dots": original / ".." / original.name, "link": tmp_path / "link", "copy": original.with_name("good")}
-    path["link"].symlink_to(original)
-    shutil.copytree(original, path["copy"])
-    assign_value(cluster, 7)
-    cluster.run_command("rollback", "--to", path[spelling])
+    copy = shutil.copytree(original, original.with_name("good"))
+    cluster.run_command("rollback", "--to", copy)
     cluster.run_command("checkpoints", "unpin", original)
-    if spelling != "copy":  # A restored copy is never removed, so it needs no pin.
-        cluster.run_command("checkpoints", "pin", path[spelling])
-    assign_value(cluster, 8)
+    assign_value(cluster, 7)
     wait_for_periodic_checkpoints(cluster, 5)
-    cluster.run_command("restore", path[spelling])
+    cluster.run_command("restore", copy)
     assert read_values(cluster) == {3}
 
 

@@ -234,10 +234,12 @@ def test_restore_from_the_servers_own_disks_after_all_of_them_crashed(deployment
         wait_for_steps(steps)
         acknowledged_steps = list(steps)
         deployment.run_command("checkpoint", "--output", directory)
-    assert len(list(tmp_path.glob("server-*/checkpoint/range-*"))) == 3 * 8
-    assert "intact copy of range" in get_error(
-        "restore", tmp_path / "server-0/checkpoint", "--cluster", deployment.source_file
-    )
+    wait_until(lambda: len(list(tmp_path.glob("server-*/checkpoint/range-*"))) >= 4 * 8)
+    deployment.wait_for_status(lambda status: status["settled"])
+    partial = shutil.copytree(tmp_path / "server-0/checkpoint", tmp_path / "partial")
+    for path in list(partial.glob(next(partial.glob("range-*")).name.rsplit("-", 1)[0] + "-*")):  # One range.
+        path.unlink()
+    assert "intact copy of range" in get_error("restore", partial, "--cluster", deployment.source_file)
 
     deployment.kill_servers()
     shutil.rmtree(tmp_path / "server-0")
