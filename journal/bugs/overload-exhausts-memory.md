@@ -15,5 +15,7 @@
 
 **Fix.** One `MemoryAccount` per server, from which every limit is derived. [Flow control](../flow-control.md) has the design and the costs.
 
+**Regressions.** An independent, model-run check found that clients of 0.4 stalled the new queues, and that pipelining workers on a slow link delayed everyone's small pushes. That page has both fixes.
+
 **Tests.** `Overload.*` in the simulator, whose checker `memory_bound.cc` also runs in a tenth of the random seeds, and `cluster/test_overload_memory.py`.
 The seeded bugs `no_memory_account` and `logs_ignore_memory_account` restore the old behaviour.

@@ -67,8 +67,12 @@ void ClientRegistry::announce_activity(ConnectionId connection) {
   publish_event(connections_.at(connection), /*is_connected=*/true);
 }
 
+void ClientRegistry::record_cut(ConnectionId connection) {
+  clients_.at(connections_.at(connection)).cut_deadline = transport_.get_time() + kOwnerSilenceTimeout / 4;
+}
+
 void ClientRegistry::publish_event(ClientId client, bool is_connected) {
-  const ClientEvent event{client, thread_index_, is_connected};
+  const ClientEvent event{client, thread_index_, is_connected, is_connected ? clients_.at(client).protocol_version : 0};
   apply_event(event);
   siblings_.broadcast_event(event);
 }
@@ -80,6 +84,7 @@ void ClientRegistry::apply_event(const ClientEvent& event) {
   if (event.is_connected) {
     indexes.push_back(event.thread_index);
     client.last_activity_time = transport_.get_time();
+    client.protocol_version = event.protocol_version;
     relay_times_.erase(event.client);
   }
   if (indexes.empty()) server_clients_.erase(event.client);
@@ -90,6 +95,11 @@ std::optional<uint32_t> ClientRegistry::find_thread(ClientId client) const {
   if (found == server_clients_.end()) return std::nullopt;
   const auto& indexes = found->second.thread_indexes;
   return contains_value(indexes, thread_index_) ? thread_index_ : indexes.back();
+}
+
+uint32_t ClientRegistry::get_protocol_version(ClientId client) const {
+  const auto found = server_clients_.find(client);
+  return found == server_clients_.end() ? 0 : found->second.protocol_version;
 }
 
 std::optional<ClientId> ClientRegistry::find_client(ConnectionId connection) const {

@@ -47,6 +47,8 @@ class ClientRegistry {
   void apply_event(const ClientEvent& event);
   /// Returns a thread of this server that has a connection of `client`, preferably this one.
   [[nodiscard]] std::optional<uint32_t> find_thread(ClientId client) const;
+  /// Returns 0 unless `client` is connected to some thread of this server.
+  [[nodiscard]] uint32_t get_protocol_version(ClientId client) const;
   /// Returns the unconnected clients whose requests have come through a gateway since the previous call.
   boost::unordered_flat_set<ClientId> take_relayed_clients();
   /// Whether `client` has sent a frame within kOwnerSilenceTimeout, as the RetryBudget scales it, on a connection to
@@ -54,7 +56,12 @@ class ClientRegistry {
   [[nodiscard]] bool is_active(ClientId client) const;
   /// Whether this thread has a connection of `client`.
   [[nodiscard]] bool is_connected(ClientId client) const { return clients_.contains(client); }
-  // These two require is_connected().
+  /// See ClientHeartbeat::is_cut_off. It holds until the client's next heartbeat is overdue.
+  void record_cut(ConnectionId connection);
+  // These three require is_connected().
+  [[nodiscard]] bool is_cut_off(ClientId client) const {
+    return transport_.get_time() < clients_.at(client).cut_deadline;
+  }
   [[nodiscard]] TimePoint get_last_frame_time(ClientId client) const { return clients_.at(client).last_frame_time; }
   [[nodiscard]] std::span<const ConnectionId> get_connections(ClientId client) const {
     const auto& connections = clients_.at(client).connections;
@@ -97,6 +104,7 @@ class ClientRegistry {
     uint32_t reply_count = 0;
     uint32_t protocol_version = 0;
     TimePoint last_frame_time;
+    TimePoint cut_deadline = TimePoint::min();
 
     [[nodiscard]] ConnectionId get_reply_connection() const { return connections[reply_count % connections.size()]; }
   };
@@ -105,6 +113,7 @@ class ClientRegistry {
   struct ServerClient {
     boost::container::small_vector<uint32_t, 2> thread_indexes;
     TimePoint last_activity_time;  // As far as the other threads have reported it.
+    uint32_t protocol_version = 0;
   };
 
   bool is_backlog_excessive(size_t queued_bytes);

@@ -41,7 +41,8 @@ PushQueue::Limits DiskAdmission::compute_queue_limits(uint64_t memory_bytes, uin
   return {.new_push_bytes = std::min(memory_bytes - memory_bytes / 2, disk_bytes),
           .pending_bytes = std::min(memory_bytes, disk_bytes),
           .overtaking_bytes = std::min(memory_bytes + memory_bytes / 4, disk_bytes),
-          .preemption_bytes = std::min(get_memory_share().push_bytes, 2 * disk_bytes),
+          .preemption_bytes = std::min(get_memory_share().push_bytes / 2, 2 * disk_bytes),
+          .push_bytes = get_memory_share().push_bytes,
           .in_flight_bytes = std::min<uint64_t>(in_flight_bytes, server_.limits.retained_bytes),
           // A server heads only a third of its ranges.
           .waiting_bytes = std::min(get_memory_share().pending_bytes, kMaxBytes) / 2 * 3};

@@ -42,6 +42,17 @@ void prefetch_entries(const RangeLog& log, LogIndex last_index) {
   }
 }
 
+/// Returns about the number of rows that the reply to `entry` looks up.
+uint64_t estimate_read_row_count(const Buffer& entry) {
+  constexpr uint64_t kScanRowCount = 1 << 14;  // A scan sorts a whole partition.
+  const Operation operation = get_header<RequestHeader>(entry).operation;
+  if (operation == Operation::kListRows || operation == Operation::kDigest) return kScanRowCount;
+  uint64_t row_count = 0;
+  if (operation == Operation::kPull || operation == Operation::kStage)
+    for_each_read_section(entry, [&](const Section& section) { row_count += section.ids.size(); });
+  return row_count;
+}
+
 /// Whether `request` is the retry of a fragment that the tail has not acknowledged yet.
 bool retains_original(const RangeLog& log, const RequestHeader& request) {
   const auto get_key = [](const RequestHeader& header) {
@@ -327,7 +338,7 @@ void Member::apply_replicated_entries() {
   LogIndex index = get_durable_index();
   for (const CopyStream& stream : streams_) index = std::min(index, stream.get_echoed_index());
   if (index > log_->get_applied_index()) {
-    apply_entries(index);
+    while (log_->get_applied_index() < index && apply_task_.try_continue()) apply_next_entry();
     // Deadlines are aligned, so that the acknowledgements of all ranges share one write.
     const Duration period = std::max<Duration>(server_.limits.acknowledge_delay, 1ns);
     if (!is_head()) acknowledge_timer_.fire_within(period - server_.transport.get_time().time_since_epoch() % period);
@@ -342,20 +353,23 @@ void Member::apply_and_acknowledge() {
   const TableSet& tables = log_->get_state().tables;
   const uint64_t end_bytes = tables.get_applied_bytes() + server_.limits.apply_step_bytes;
   const auto has_backlog = [this] { return log_->get_applied_index() < acknowledged_index_; };
-  for (LogIndex prefetched_index{}; has_backlog() && tables.get_applied_bytes() < end_bytes;) {
+  for (LogIndex prefetched_index{};
+       has_backlog() && tables.get_applied_bytes() < end_bytes && apply_task_.try_continue();) {
     if (log_->get_applied_index() >= prefetched_index) {
       prefetched_index = std::min(acknowledged_index_, log_->get_applied_index() + kPrefetchedEntryCount);
       prefetch_entries(*log_, prefetched_index);
     }
-    apply_entries(log_->get_applied_index() + 1);
+    apply_next_entry();
   }
-  if (has_backlog()) acknowledge_timer_.fire_within(0s);
+  if (has_backlog() && tables.get_applied_bytes() >= end_bytes) acknowledge_timer_.fire_within(0s);
   send_acknowledgement();
   report_seal();
 }
 
-void Member::apply_entries(LogIndex index) {
-  log_->apply_entries(index, [this](const Buffer& entry, const Outcome& outcome) {
+void Member::apply_next_entry() {
+  const TableSet& tables = log_->get_state().tables;
+  const uint64_t previous_row_count = tables.get_applied_row_count();
+  log_->apply_entries(log_->get_applied_index() + 1, [this](const Buffer& entry, const Outcome& outcome) {
     const auto& request = get_header<RequestHeader>(entry);
     if (is_bug_seeded("diverge_replica") && is_head() && request.sequence == 7) {
       log_->get_state().tables.apply_fragment(entry);
@@ -363,10 +377,12 @@ void Member::apply_entries(LogIndex index) {
     if (is_bug_seeded("drop_reply") && request.operation == Operation::kPull && request.commit.sequence == 7) return;
     if (replies_.is_responder(request)) {
       replies_.answer_entry(*log_, entry, outcome);
+      server_.apply_scheduler.add_rows(estimate_read_row_count(entry));
     } else if (is_tail()) {
       acknowledge_timer_.fire_within(0s);  // The gateway's reply waits for it.
     }
   });
+  server_.apply_scheduler.add_rows(tables.get_applied_row_count() - previous_row_count);
   if (log_->get_replay_log() != nullptr && server_.exceeds_replay_log_budget()) log_->set_replay_log(nullptr);
 }
 

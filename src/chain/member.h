@@ -70,7 +70,7 @@ class Member final : public Role {
   void apply_replicated_entries();
   /// Takes one step of applying what the successor has acknowledged, and acknowledges the applied index upstream.
   void apply_and_acknowledge();
-  void apply_entries(LogIndex index);
+  void apply_next_entry();
   void send_acknowledgement();
   void report_push_limit();
 
@@ -91,6 +91,8 @@ class Member final : public Role {
   std::vector<CopyStream> streams_;
   Timer acknowledge_timer_;
   Timer stream_timer_{server_.transport, [this] { propagate_entries(); }};
+  ApplyScheduler::Task apply_task_{server_.apply_scheduler,
+                                   [this] { is_tail() ? propagate_entries() : apply_and_acknowledge(); }};
 
   bool is_collected_ = false;  // The log includes those of all members downstream.
   bool has_received_sync_ = false;

@@ -11,6 +11,8 @@ constexpr uint64_t kMinHeadroomBytes = 256 * kMiB;
 constexpr uint64_t kFixedOverheadDivisor = 8;
 /// A limit from this size on is none, and no sum with a lower one overflows.
 constexpr uint64_t kUnlimitedMemoryBytes = uint64_t{1} << 56;
+/// A server that is beyond its ceiling still trains with pushes of the usual size.
+constexpr uint64_t kMinPushShareBytes = 32 * kMiB;
 /// A thread's queues carry several requests of the usual size even if the server is beyond its ceiling.
 constexpr size_t kMinThreadBudgetBytes = 4 * kMiB;
 
@@ -49,7 +51,7 @@ void MemoryAccount::update_budgets() {
       std::max(subtract_saturating_bytes(spare_bytes, memory_.get_log_bytes()), spare_bytes / 4);
   const uint64_t unused_bytes = subtract_saturating_bytes(traffic_bytes, memory_.get_buffer_bytes());
   server_share_ = {.pending_bytes = std::clamp(unused_bytes / 4, traffic_bytes / 32, traffic_bytes / 8),
-                   .push_bytes = spare_bytes / 8 * 5};
+                   .push_bytes = std::max(traffic_bytes / 4 * 3, kMinPushShareBytes)};
   thread_bytes_ = std::max<size_t>(server_share_.pending_bytes / thread_count_, kMinThreadBudgetBytes);
 }
 

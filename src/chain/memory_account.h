@@ -15,7 +15,7 @@ struct MemoryShare {
 
   /// For each kind of pending request: small fragments, large fragments, those that wait, and all other requests.
   uint64_t pending_bytes = kNoLimit;
-  /// For the one push that is staged beyond `pending_bytes`.
+  /// For the one push that is staged beyond `pending_bytes`. A larger one is refused.
   uint64_t push_bytes = kNoLimit;
 
   [[nodiscard]] MemoryShare intersect(const MemoryShare& other) const {

@@ -1,5 +1,7 @@
 #include "chain/push_queue.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/test_hooks.h"
@@ -19,6 +21,8 @@ constexpr Duration kUnknownStartTime = Duration::max();
 /// A client learns of a start time that is later than that of its push by more than this.
 constexpr Duration kToleratedClockSkew = 100ms;
 constexpr Duration kAdmissionPollInterval = 1ms;
+/// From this protocol version on, a client answers kLaterPush by stating the start times of its small pushes.
+constexpr uint32_t kOrderedFragmentVersion = 5;
 /// The notices that a fragment waits precede the timeouts after which its client would send it again.
 constexpr Duration kFirstNoticeDelay = 200ms;
 /// How long the space for a discarded fragment stays reserved after its RETRY.
@@ -42,16 +46,48 @@ uint64_t PushQueue::get_pending_bytes() const {
   return get_in_flight_bytes() + (is_small ? sessions.get_staged_bytes(request_class_) : sessions.get_staged_bytes());
 }
 
+namespace {
+
+bool is_pipelined_fragment(const RangeLog& log, const RequestHeader& fragment) {
+  return fragment.sequence > fragment.commit.sequence + 1 &&
+         fragment.sequence > log.get_state().sessions.get_commit(fragment.worker).sequence + 1;
+}
+
+// Invariant: pipelined pushes leave a part of `new_push_bytes` free. Those of a worker on a slow link stay staged for
+// long, and would otherwise make every other worker's small push wait for that link.
+PushQueue::Limits select_fragment_limits(const RangeLog& log, const Buffer& fragment, PushQueue::Limits limits) {
+  if (is_large_fragment(fragment) || !is_pipelined_fragment(log, get_header<RequestHeader>(fragment))) return limits;
+  limits.overtaking_bytes = limits.new_push_bytes - limits.new_push_bytes / 4;
+  limits.pending_bytes = limits.new_push_bytes - limits.new_push_bytes / 8 * 3;
+  limits.new_push_bytes = limits.new_push_bytes - limits.new_push_bytes / 8 * 5;
+  return limits;
+}
+
+}  // namespace
+
 void PushQueue::submit_fragment(Buffer fragment) {
   const Limits limits = compute_limits_();
   const RequestHeader header = get_header<RequestHeader>(fragment);
+  const bool is_idle = waiting_.empty() && discarded_.empty() && requested_.empty();
+  const bool has_room = get_pending_bytes() < select_fragment_limits(log_, fragment, limits).new_push_bytes &&
+                        get_in_flight_bytes() < limits.in_flight_bytes;
+  // A worker's oldest push passes the pipelined ones that wait at their lower limits.
+  const bool may_pass = request_class_ == RequestClass::kSmallFragment && !is_pipelined_fragment(log_, header) &&
+                        !waiting_.empty() &&
+                        is_pipelined_fragment(log_, get_header<RequestHeader>(waiting_.begin()->second.frame));
+  if (has_room && (may_pass || (is_idle && !header.get_push_start_time())))
+    return next_stage_.submit_request(std::move(fragment));
   if (header.get_push_start_time()) {
     add_waiting_fragment(std::move(fragment), limits);
     return admit_waiting_fragments(limits);
   }
-  const bool is_idle = waiting_.empty() && discarded_.empty() && requested_.empty();
-  if (is_idle && get_pending_bytes() < limits.new_push_bytes && get_in_flight_bytes() < limits.in_flight_bytes)
+  // An earlier client never states a start time for a small fragment, and without an order by age the queues would
+  // advance only by aborts. Its oldest push is therefore always admitted, and its later ones are refused.
+  if (request_class_ == RequestClass::kSmallFragment &&
+      server_.clients.get_protocol_version(header.client) < kOrderedFragmentVersion) {
+    if (header.sequence > header.commit.sequence + 1) return replies_.refuse_request(fragment, {ReplyCode::kRetry});
     return next_stage_.submit_request(std::move(fragment));
+  }
   // A push without a start time precedes all others, so its client is told to state one from now on.
   record_probe("fragment_without_start_time_waits");
   replies_.report_later_push(header, latest_start_time_);
@@ -254,8 +290,15 @@ PushQueue::Fragments::iterator PushQueue::select_fragment(const Limits& limits) 
   const PushKey& push = waiting_.begin()->first.push;
   const bool is_late =
       push.start_time == Duration{} || (!admitted_pushes_.empty() && push <= admitted_pushes_.rbegin()->first);
-  const bool has_room = get_pending_bytes() < (is_late ? limits.pending_bytes : limits.new_push_bytes);
-  return has_room ? waiting_.begin() : select_fragment_by_turn(limits);
+  const Limits own_limits = select_fragment_limits(log_, waiting_.begin()->second.frame, limits);
+  const bool has_room = get_pending_bytes() < (is_late ? own_limits.pending_bytes : own_limits.new_push_bytes);
+  return has_room ? waiting_.begin() : select_fragment_by_turn(own_limits);
+}
+
+uint64_t PushQueue::find_excessive_push_bytes(const FragmentKey& fragment, const Limits& limits) const {
+  if (get_pending_bytes() <= limits.push_bytes) return 0;
+  const uint64_t byte_count = log_.get_state().sessions.count_push_bytes(fragment.push.worker, fragment.push.sequence);
+  return byte_count > limits.push_bytes ? byte_count : 0;
 }
 
 void PushQueue::admit_waiting_fragments(const Limits& limits) {
@@ -264,6 +307,16 @@ void PushQueue::admit_waiting_fragments(const Limits& limits) {
     const auto position = select_fragment(limits);
     if (position == waiting_.end()) break;
     admitted_bytes += position->second.byte_count;
+    if (const uint64_t push_bytes = find_excessive_push_bytes(position->first, limits); push_bytes > 0) {
+      record_probe("push_exceeds_spare_memory");
+      replies_.refuse_request(
+          take_fragment(waiting_, position),
+          {ReplyCode::kMemoryLimit,
+           fmt::format("the push has over {} bytes for one range, whose servers have memory for {} beside their rows: "
+                       "send smaller pushes, add servers, or raise --memory-limit",
+                       push_bytes, limits.push_bytes)});
+      continue;
+    }
     // A push that states no start time has no turn to keep.
     if (const auto& header = get_header<RequestHeader>(position->second.frame); header.get_push_start_time())
       admitted_pushes_[position->first.push] = {header.ballot, log_.get_last_index() + 1};

@@ -40,6 +40,7 @@ class PushQueue {
     uint64_t overtaking_bytes = 0;
     /// Below it, a stalled push loses its turn even to a younger one. It may be that of a dead worker.
     uint64_t preemption_bytes = 0;
+    uint64_t push_bytes = 0;       // A push that needs more is refused, because no wait would make it fit.
     uint64_t in_flight_bytes = 0;  // Of the admitted fragments that the tail has not acknowledged.
     uint64_t waiting_bytes = 0;
   };
@@ -127,6 +128,8 @@ class PushQueue {
   Fragments::iterator select_fragment(const Limits& limits);
   /// The same beyond the first two steps.
   Fragments::iterator select_fragment_by_turn(const Limits& limits);
+  /// Returns the bytes that the push of `fragment` has staged if they exceed the limit, and otherwise 0.
+  [[nodiscard]] uint64_t find_excessive_push_bytes(const FragmentKey& fragment, const Limits& limits) const;
   void admit_waiting_fragments(const Limits& limits);
 
   const ServerContext& server_;

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "chain/apply_scheduler.h"
 #include "chain/client_registry.h"
 #include "chain/gateway.h"
 #include "chain/link_set.h"
@@ -66,6 +67,7 @@ struct ServerContext {
   mutable DownstreamMemory downstream_memory{};
   mutable MemoryRefusals memory_refusals{};
   mutable StreamStarts stream_starts{};
+  mutable ApplyScheduler apply_scheduler{transport, limits.apply_step_row_count};
   /// The drops that rebuilt ranges have recorded, until they are sent to a manager.
   mutable Registry rebuilt_drops{};
   DiskContext disk{.transport = transport,

@@ -39,6 +39,8 @@ struct ServerLimits {
   /// Per range: the fragments that one loop iteration applies upstream of the tail, so that a backlog delays no
   /// heartbeat.
   size_t apply_step_bytes = kMiB;
+  /// Per thread: one loop iteration applies and reads this many rows, and those of one more entry.
+  size_t apply_step_row_count = size_t{1} << 16;
   /// Per thread: one loop iteration examines about this many records for expiry, and at least one partition.
   size_t sweep_step_record_count = 4096;
   /// The row bytes that a snapshot appends to its file between two syncs.

@@ -16,6 +16,7 @@ struct ClientEvent {
   ClientId client{};
   uint32_t thread_index = 0;
   bool is_connected = false;
+  uint32_t protocol_version = 0;
 };
 
 /// A frame between a manager and a thread other than 0. See node/manager_channels.h.

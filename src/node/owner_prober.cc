@@ -58,8 +58,9 @@ std::vector<WorkerId> OwnerProber::probe_owners(const std::vector<SessionRecord>
     const bool is_silent =
         server_.clients.is_connected(owner) && silence.last_frame_time == previous[owner].last_frame_time;
     if (is_silent && !silence.is_probed) unprobed_owners.push_back(owner);
-    if (silence.call_count < kMaxSilentCallCount) continue;
-    record_probe("owner_ignores_probe");
+    const bool is_cut_off = server_.clients.is_connected(owner) && server_.clients.is_cut_off(owner);
+    if (silence.call_count < kMaxSilentCallCount && !is_cut_off) continue;
+    record_probe(is_cut_off ? "owner_is_cut_off" : "owner_ignores_probe");
     workers.push_back(session.worker);
   }
   send_probes(std::move(unprobed_owners));

@@ -21,8 +21,8 @@ class OwnerProber {
 
   explicit OwnerProber(const ServerContext& server) : server_(server) {}
 
-  /// Call it every kInterval. Returns the workers of `sessions` whose owners are connected but do not answer, or have
-  /// disconnected from this gateway.
+  /// Call it every kInterval. Returns the workers of `sessions` whose owners are connected but do not answer, are cut
+  /// off from a range, or have disconnected from this gateway.
   std::vector<WorkerId> probe_owners(const std::vector<SessionRecord>& sessions);
 
  private:

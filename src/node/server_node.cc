@@ -149,7 +149,8 @@ Status ServerNode::handle_client_frame(ConnectionId connection, Buffer frame) {
     if (!gateway_.try_pass_commit(*notice)) replicas_.route_commit(*std::move(notice));
   } else if (auto report = decode_message<WorkerReport>(frame); report && report->is_valid()) {
     clients_.record_report(connection, *std::move(report));
-  } else if (decode_message<ClientHeartbeat>(frame)) {
+  } else if (const auto heartbeat = decode_message<ClientHeartbeat>(frame)) {
+    if (heartbeat->is_cut_off) clients_.record_cut(connection);
     clients_.announce_activity(connection);
     // The answer shows the client that it can reach this thread, as any queued frame does.
     if (transport_.get_queued_bytes(connection) == 0) {

@@ -14,11 +14,11 @@ Outcome list_rows(const TableSet& tables, const ListRowsRequest& request, const 
   ListRowsReply reply{.row_count = table->find_store(RecordKind::kRow)->count_records(arc)};
   const size_t byte_limit = std::min(request.max_id_count, kMaxListedIdCount) * table->get_record_bytes();
   RowScan scan({request.table, std::max(request.first_position, arc.first)});
-  const auto chunk = byte_limit > 0 ? scan.take_chunk(tables, byte_limit) : std::nullopt;
-  if (chunk && chunk->table == request.table) {
-    std::ranges::transform(chunk->get_records(RecordKind::kRow), std::back_inserter(reply.ids), read_record_id);
+  if (byte_limit > 0) {
+    const RowChunk chunk = scan.take_table_rows(*table, byte_limit);
+    std::ranges::transform(chunk.get_records(RecordKind::kRow), std::back_inserter(reply.ids), read_record_id);
     std::erase_if(reply.ids, [&](uint64_t id) { return !arc.contains(get_ring_position(request.table, id)); });
-    if (chunk->next <= RowCursor{request.table, arc.last}) reply.next_position = chunk->next.position;
+    if (chunk.next <= RowCursor{request.table, arc.last}) reply.next_position = chunk.next.position;
   }
   return {ReplyCode::kOk, std::move(reply)};
 }

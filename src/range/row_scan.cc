@@ -47,9 +47,10 @@ std::span<const PositionedRecord> RowScan::peek_records(const RowChunk& chunk, R
   return {};
 }
 
-void RowScan::fill_chunk(RowChunk& chunk, RingPosition first_position, size_t byte_limit) {
+void RowScan::fill_chunk(RowChunk& chunk, RingPosition first_position, size_t byte_limit, bool includes_counters) {
   auto rows = peek_records(chunk, RecordKind::kRow, first_position);
-  auto counters = peek_records(chunk, RecordKind::kPushCounter, first_position);
+  std::span<const PositionedRecord> counters;
+  if (includes_counters) counters = peek_records(chunk, RecordKind::kPushCounter, first_position);
   const bool may_have_expired = chunk.rows->needs_sweep();
   size_t byte_count = 0;
   for (size_t skipped_count = 0; !rows.empty() || !counters.empty();) {
@@ -84,6 +85,13 @@ void RowScan::fill_chunk(RowChunk& chunk, RingPosition first_position, size_t by
     if (remaining.empty() && position < UINT64_MAX) remaining = peek_records(chunk, kind, position + 1);
   }
   chunk.next = {TableId{to_underlying(chunk.table) + 1}};
+}
+
+RowChunk RowScan::take_table_rows(const RowTable& rows, size_t byte_limit) {
+  RowChunk chunk{cursor_.table, &rows};
+  fill_chunk(chunk, cursor_.position, byte_limit, /*includes_counters=*/false);
+  cursor_ = chunk.next;
+  return chunk;
 }
 
 std::optional<RowChunk> RowScan::take_chunk(const TableSet& tables, size_t byte_limit) {

@@ -43,6 +43,8 @@ class RowScan {
   ///
   /// A long run of expired records ends a chunk early, possibly without any record, and sets is_interrupted().
   std::optional<RowChunk> take_chunk(const TableSet& tables, size_t byte_limit);
+  /// The same for the rows of the cursor's table alone, which is `rows`. It visits no push counter and no other table.
+  RowChunk take_table_rows(const RowTable& rows, size_t byte_limit);
   /// Whether the end of some chunk depended on what this replica had swept.
   [[nodiscard]] bool is_interrupted() const { return is_interrupted_; }
 
@@ -56,7 +58,7 @@ class RowScan {
 
   /// Returns the records from `position` on of the first partition that has any.
   std::span<const PositionedRecord> peek_records(const RowChunk& chunk, RecordKind kind, RingPosition position);
-  void fill_chunk(RowChunk& chunk, RingPosition first_position, size_t byte_limit);
+  void fill_chunk(RowChunk& chunk, RingPosition first_position, size_t byte_limit, bool includes_counters = true);
 
   RowCursor cursor_;
   std::array<SortedPartition, kRecordKinds.size()> partitions_;

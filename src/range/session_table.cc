@@ -258,6 +258,17 @@ size_t SessionTable::count_extra_fragments(WorkerId worker, uint64_t sequence) c
                        [](const StagedFragment& fragment) { return fragment.fragment_index > 0; });
 }
 
+size_t SessionTable::count_push_bytes(WorkerId worker, uint64_t sequence) const {
+  const auto found = sessions_.find(worker);
+  size_t byte_count = 0;
+  if (found == sessions_.end()) return byte_count;
+  // The parts of a split share whole fragments, each of which holds only a part of this range's push.
+  for (const StagedFragment& fragment : found->second.staged) {
+    if (fragment.sequence == sequence && !filter_.is_shared(fragment.frame)) byte_count += fragment.frame.size();
+  }
+  return byte_count;
+}
+
 SessionTable::StagedPush SessionTable::find_largest_push() const {
   StagedPush result;
   for (const auto& [worker, session] : sessions_) {

@@ -70,6 +70,7 @@ class SessionTable {
   [[nodiscard]] const SessionRecord* find_staging_record(WorkerId worker, uint64_t sequence) const;
   /// Counts the staged fragments of `worker` up to `sequence` that have a nonzero fragment_index.
   [[nodiscard]] size_t count_extra_fragments(WorkerId worker, uint64_t sequence) const;
+  [[nodiscard]] size_t count_push_bytes(WorkerId worker, uint64_t sequence) const;
   struct StagedPush {
     Buffer fragment;  // Any one of them.
     size_t byte_count = 0;

@@ -422,6 +422,7 @@ Outcome TableSet::check_sections(const Buffer& request, bool is_read) const {
 void TableSet::apply_fragment(const Buffer& fragment) {
   if (fragment_filter_ && !fragment_filter_(get_header<RequestHeader>(fragment))) return;
   applied_bytes_ += fragment.size();
+  applied_row_count_ += count_rows(fragment);
   prefetch_short_sections(fragment, tables_.size());
   const std::span<const RequestHeader> pushes = list_push_headers(fragment);
   Buffer storage;

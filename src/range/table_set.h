@@ -121,6 +121,7 @@ class TableSet {
   [[nodiscard]] uint64_t get_created_bytes() const { return created_bytes_; }
   /// The total size of the fragments applied so far.
   [[nodiscard]] uint64_t get_applied_bytes() const { return applied_bytes_; }
+  [[nodiscard]] uint64_t get_applied_row_count() const { return applied_row_count_; }
   [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
   /// The size of all records.
   [[nodiscard]] uint64_t get_stored_bytes() const { return stored_bytes_; }
@@ -157,6 +158,7 @@ class TableSet {
   uint64_t stored_bytes_ = 0;
   uint64_t created_bytes_ = 0;
   uint64_t applied_bytes_ = 0;
+  uint64_t applied_row_count_ = 0;
 };
 
 }  // namespace chainps

@@ -72,8 +72,8 @@ void select_encodings(RowPartition& partition, std::span<const PushPart> parts, 
     if (part.kind == SectionKind::kGradients && (rounds_gradients || is_exact)) {
       encoding.section.kind = SectionKind::kBfloat16Gradients;
       encoding.row_bytes = sizeof(uint64_t) + encoding.section.dim * sizeof(Bfloat16);
-    } else if (is_optimizer_state(part.kind)) {
-      // A few bytes of optimizer state can create a wide row, and a server's work and memory follow the row.
+    } else if (is_optimizer_state(part.kind) || part.kind == SectionKind::kDelete) {
+      // A few bytes can create or delete a wide row, and a server's work and memory follow the row.
       encoding.row_bytes = std::max(encoding.row_bytes, get_record_bytes(part.table->spec));
     }
   }

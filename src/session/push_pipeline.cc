@@ -12,6 +12,8 @@ namespace chainps {
 namespace {
 
 constexpr Duration kClientHeartbeatInterval = kOwnerSilenceTimeout / 5;
+/// A short cut should cost no recovery. Others then wait about as long as for a worker that is silent everywhere.
+constexpr Duration kCutOffTimeout = kOwnerSilenceTimeout - kClientHeartbeatInterval;
 constexpr Backoff kPreemptionBackoff{1ms, 20ms};
 constexpr Duration kLostRangeRetryDelay = 1s;
 constexpr uint64_t kPlaceholderTag = UINT32_MAX;
@@ -196,6 +198,7 @@ void PushPipeline::send_push(Push& push) {
   if (push.fragments.empty()) return;
   // Until every range has resolved, one may still hold an aborted fragment with the sequence that this push reuses.
   CHAINPS_CHECK(is_open_ && !recovery_.has_pending_requests());
+  if (last_sequence_ == router_.get_commit().sequence) progress_time_ = router_.get_transport().get_time();
   push.sequence = ++last_sequence_;
   if (push.keeps_last_step) push.step = router_.get_commit().step;
   for (const Buffer& fragment : push.fragments) router_.get_tables().update_fragment(fragment, push.scaled_parts);
@@ -257,6 +260,7 @@ void PushPipeline::commit_push(const Push& push) {
   CHAINPS_CHECK(push.sequence == router_.get_commit().sequence + 1 && !push.has_pending_requests());
   CHAINPS_CHECK(push.unsent_indexes.empty());
   router_.set_commit({push.sequence, push.step});
+  progress_time_ = router_.get_transport().get_time();
   if (atomicity_ == Atomicity::kRange) return;
   for (const Buffer& fragment : push.fragments) commit_sender_.require_commit(get_header<RequestHeader>(fragment));
   commit_sender_.schedule_commits();
@@ -353,7 +357,10 @@ void PushPipeline::apply_recovery(Push& push) {
 void PushPipeline::send_heartbeats() {
   if (pushes_.empty()) return;
   if (router_.get_commit().sequence < std::exchange(heartbeat_sequence_, last_sequence_)) {
-    router_.get_routes().send_to_all_peers(encode_message(ClientHeartbeat{}));
+    const bool is_cut_off = router_.get_transport().get_time() - progress_time_ >= kCutOffTimeout &&
+                            router_.get_routes().has_unreachable_range() &&
+                            !is_bug_seeded("cut_off_worker_keeps_its_push");
+    router_.get_routes().send_to_all_peers(encode_message(ClientHeartbeat{is_cut_off}));
     commit_sender_.notify_silent_heads();
   }
   heartbeat_timer_.fire_within(router_.get_routes().get_budget().scale_interval(kClientHeartbeatInterval));

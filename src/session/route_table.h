@@ -135,6 +135,13 @@ class RouteTable {
   [[nodiscard]] bool has_silent_head(const Route& route) const {
     return !route.members.empty() && is_silent(*route.members.front());
   }
+  /// Whether all members of some range are silent.
+  [[nodiscard]] bool has_unreachable_range() const {
+    return std::ranges::any_of(routes_, [this](const Route& route) {
+      return !route.members.empty() &&
+             std::ranges::all_of(route.members, [this](const Peer* member) { return is_silent(*member); });
+    });
+  }
 
  private:
   using PeerKey = std::pair<ServerId, uint32_t>;

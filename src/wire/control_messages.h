@@ -33,6 +33,10 @@ inline constexpr Duration kAnonymousReconnectInterval = 5s;
 /// A server answers it with a MapNotice. A client answers it with another: see OwnerProber.
 struct ClientHeartbeat {
   static constexpr FrameType kType = FrameType::kClientHeartbeat;
+  /// The client's push has stalled, and it reaches no member of some range. Its staged fragments must hold up nobody.
+  bool is_cut_off = false;
+
+  static constexpr std::array kEarlierFieldCounts = {0, 0, 0, 0};
 };
 
 /// Bounds the number of hops, and so the delay, of a CommitNotice.

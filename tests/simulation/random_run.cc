@@ -41,7 +41,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   if (random.draw_boolean(30)) options.min_failure_timeout = options.failure_timeout;
   if (random.draw_boolean(60)) limits.copy_delay = random.draw_choice({0ms, 0ms, 300ms});
   if (random.draw_boolean(10)) limits.replay_log_bytes = random.draw_choice<size_t>({0, kKiB});
-  if (random.draw_boolean(20)) limits.apply_step_bytes = 1;
+  if (random.draw_boolean(20)) limits.apply_step_bytes = limits.apply_step_row_count = 1;
   if (random.draw_boolean(15)) limits.max_staging_budget_bytes = random.draw_choice<size_t>({1, 4 * kKiB});
   return options;
 }

@@ -268,8 +268,12 @@ void Simulation::wait_for_idle_replicas() {
 void Simulation::check_available_ranges() {
   for (Worker* worker : workload.list_live_workers()) worker->crash();  // Their calls may be repeated forever.
   scheduler.run_for(kDrainDuration);
-  wait_for_ranges("idle replicas",
-                  [this](const RangeConfig& range) { return is_idle(cluster, range) || may_stay_unavailable(range); });
+  // A later map may show that the files of dead servers can repair a range after all.
+  wait_for_ranges("idle replicas", [this](const RangeConfig& range) {
+    if (is_idle(cluster, range) || may_stay_unavailable(range)) return true;
+    restart_synced_participants(cluster, range);
+    return false;
+  });
   for (const RangeConfig& range : cluster.get_map().ranges) {
     if (!is_idle(cluster, range)) continue;
     record_probe("range_checked_beside_unavailable_one");

@@ -93,9 +93,9 @@ TEST(Overload, PushesThatWaitForAStalledRangeStayWithinTheAccount) {
 TEST(Overload, TheLogsOfARepairStayWithinTheAccount) {
   for (const CrashKind kind : {CrashKind::kProcessExit, CrashKind::kPowerLoss}) {
     const auto script = [&](Scenario& scenario) {
-      Trainers trainers(scenario, 4, 2000);
+      Trainers trainers(scenario, 4, 6000);
       scenario.get_member(kMiddle).crash(kind);
-      for (int count = 0; count < 4; ++count) {
+      for (int count = 0; count < 12; ++count) {
         trainers.start_pushes(kMaxPendingPushes);
         trainers.wait_for_pushes();
       }
@@ -116,6 +116,56 @@ TEST(Overload, PushesSurviveTwoCrashes) {
     trainers.wait_for_pushes();
   };
   run_scenario(make_overload_options(), script, 3);
+}
+
+/// Returns a worker whose large push is staged on range 0, and which reaches no member of another range.
+Worker& start_cut_off_push(Scenario& scenario) {
+  Worker& worker = scenario.open_worker("cut-off");
+  const auto& ranges = scenario.cluster.get_map().ranges;
+  const auto other_range = std::ranges::find_if(
+      ranges, [&](const RangeConfig& range) { return !range.has_member(scenario.get_range().members.front()); });
+  const TrackedRows rows{scenario.create_row(), scenario.create_row(),
+                         scenario.create_row(other_range - ranges.begin())};
+  scenario.wait_for_success(worker.push(rows));
+  scenario.wait_for_success(worker.flush());
+  for (const ServerId member : other_range->members) scenario.hold_frames(worker, scenario.cluster.get_server(member));
+  worker.push(rows);
+  scenario.scheduler.run_for(50ms);
+  return worker;
+}
+
+/// Pushes with even steps are large, so half of these wait for the turn on range 0.
+void start_large_pushes(Scenario& scenario, Worker& worker) {
+  for (int count = 0; count < 6; ++count) worker.push({scenario.create_row(), scenario.create_row()});
+}
+
+TEST(Overload, AWorkerThatIsCutOffFromOneRangeHoldsUpNoOther) {
+  SimulationOptions options{.workload = {.worker_count = 0}};
+  options.cluster.limits.max_staging_budget_bytes = 1;
+  const auto script = [](Scenario& scenario) {
+    Worker& reader = scenario.open_worker("reader");
+    const Worker& worker = start_cut_off_push(scenario);
+    reader.sync();
+    start_large_pushes(scenario, reader);
+    EXPECT_TRUE(scenario.scheduler.run_until([&] { return reader.get_pending_call_count() == 0; }, 6s));
+    scenario.network.remove_all_rules();
+    scenario.wait_for_success(*worker.get_record().calls.back());
+  };
+  run_scenario(options, script, 3);
+}
+
+TEST(Overload, ADeadWorkerBlocksNoLargePushWithoutManagers) {
+  SimulationOptions options{.workload = {.worker_count = 0}};
+  options.cluster.limits.max_staging_budget_bytes = 1;
+  const auto script = [](Scenario& scenario) {
+    Worker& survivor = scenario.open_worker("survivor");
+    Worker& worker = start_cut_off_push(scenario);
+    for (uint32_t index = 0; index < Cluster::kManagerCount; ++index) scenario.cluster.get_manager(index).crash();
+    worker.crash(CrashKind::kPowerLoss);
+    start_large_pushes(scenario, survivor);
+    EXPECT_TRUE(scenario.scheduler.run_until([&] { return survivor.get_pending_call_count() == 0; }, 6s));
+  };
+  run_scenario(options, script, 3);
 }
 
 }  // namespace

@@ -91,6 +91,17 @@ TEST_F(RowLifecycleTest, ADeletedRowStartsAgain) {
   EXPECT_EQ(get_tables().get_state_bytes(), sizeof(float) * 2 * kDim);
 }
 
+TEST_F(RowLifecycleTest, AListingVisitsNoPushCounter) {
+  create_table({.min_push_count = 2});
+  Ids ids(1000);
+  std::iota(ids.begin(), ids.end(), 0);
+  push_rows(ids);
+  push_rows({1});
+  const auto reply = std::get<ListRowsReply>(list_rows(get_tables(), {kTable, 0, 1}).body);
+  EXPECT_EQ(reply.ids, Ids{1});
+  EXPECT_FALSE(reply.next_position);
+}
+
 TEST_F(RowLifecycleTest, AResetFreesThePushCountersAndKeepsTheRows) {
   create_table({.min_push_count = 2});
   push_rows({1, 2});

@@ -143,6 +143,15 @@ TEST_F(PushBuilderTest, LimitsTheRowsThatAFragmentOfOptimizerStateCreates) {
   }
 }
 
+TEST_F(PushBuilderTest, LimitsTheRowsThatAFragmentDeletes) {
+  const TableRecord wide{TableId{2}, {"wide", 4096, Optimizer::make_sgd(1)}};
+  std::vector<uint64_t> ids(10'000);
+  std::iota(ids.begin(), ids.end(), 0);
+  const PushPart part{&wide, ids, {}, SectionKind::kDelete};
+  for (const Buffer& request : build_push(ranges_, {&part, 1}))
+    EXPECT_LE(count_rows(request) * wide.spec.dim * sizeof(float), kTargetRequestBytes);
+}
+
 TEST_F(PushBuilderTest, SendsBfloat16OnlyIfThatIsExactOrPermitted) {
   const std::vector<Bfloat16> values(4, encode_bfloat16(1));
   const auto build_kind = [&](const std::vector<uint64_t>& ids, bool rounds_gradients) {
