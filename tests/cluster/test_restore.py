@@ -121,7 +121,8 @@ def test_lost_ranges_are_restored_from_the_disks_of_the_restarted_servers(namesp
     cluster.wait_for_status(lambda status: len(list_servers(status, "crashed")) + 3 == len(status["servers"]))
     run_restore(cluster, location)
     assert run_trainer(cluster) == 5
-    assert list_loaders(cluster) == ["server-2"]
+    has_new_copies = any(cluster.hosts["server-0"].directory.glob("saved/range-*"))  # The managers replace lost ones.
+    assert list_loaders(cluster) in [["server-2"], *[["server-0", "server-2"]] * has_new_copies]
 
 
 def test_command_loads_the_files_that_only_its_machine_has(namespace_cluster):
@@ -299,19 +300,24 @@ def test_one_of_several_simultaneous_restores_succeeds(namespace_cluster):
         assert run_trainer(cluster, 1) == 6
 
 
+def delete_all_copies(cluster):
+    cluster.pause_nodes(*cluster.managers)  # They would replace the first copy from the last.
+    for name in cluster.servers:
+        shutil.rmtree(cluster.hosts[name].directory / "saved")
+    cluster.resume_nodes(*cluster.managers)
+
+
 def test_old_files_at_a_reused_path_are_not_restored(namespace_cluster):
     cluster = namespace_cluster
     location = start_cluster(cluster, "local", thread_count=1)
     save_step_5_and_train_to_10(cluster, location)
     old_files = cluster.hosts["client"].directory / "saved"  # The command's own disk.
     shutil.copytree(cluster.hosts["server-0"].directory / "saved", old_files)
-    for name in cluster.servers:
-        shutil.rmtree(cluster.hosts[name].directory / "saved")
+    delete_all_copies(cluster)
     cluster.run_command("checkpoint", "--output", location)
     arguments = ["restore", location, "--cluster", cluster.source_file]
     assert "but another of" in get_error(*arguments, cwd=old_files.parent)
-    for name in cluster.servers:
-        shutil.rmtree(cluster.hosts[name].directory / "saved")
+    delete_all_copies(cluster)
     assert "the catalog lists another" in get_error(*arguments, cwd=old_files.parent)
     assert run_trainer(cluster) == 10
 

@@ -9,7 +9,7 @@ function(chainps_require_failure executable filter)
   endforeach()
 endfunction()
 
-add_dependencies(simulation_test chain_test membership_test node_test session_test)
+add_dependencies(simulation_test chain_test membership_test node_test range_test session_test)
 
 chainps_require_failure(membership_test AdaptiveTimeoutTest.*
   own_jitter_is_ignored median_jitter_is_ignored jitter_never_decays no_timeout_backoff backoff_never_decays
@@ -54,3 +54,6 @@ chainps_require_failure(simulation_test OldDisk.* two_old_disks_decide keep_old_
 chainps_require_failure(simulation_test SyncedEpoch.TheOldRows* missing_snapshot_is_ignored short_rebuild_is_promoted)
 chainps_require_failure(simulation_test SyncedEpoch.RestartedManagersRefuse* applied_index_not_stored)
 chainps_require_failure(simulation_test Resize.ServersThatStopTogether* stop_drain_moves_at_once)
+chainps_require_failure(range_test MergeTest.ALateResolveOfOnePart* merge_keeps_ballots)
+chainps_require_failure(range_test MergeTest.RowsKeepTheirAges* merge_keeps_write_times)
+chainps_require_failure(simulation_test UnsavedModel.SurvivesRepeatedPowerLosses* restart_outdates_files)
