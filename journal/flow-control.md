@@ -52,6 +52,17 @@ Containers of 2 GiB, with the kill for memory emulated, and rows at 70% of the l
 | One crash under load | All killed | 1,685 MiB |
 | 32 trainers with 8 pending pushes of 7.5 MB, on links that carry 1,473 in 70 s | 0 pushes | 1,335 |
 
+Six servers with 64 ranges on links of 1 Gbit/s, which carry 73 pushes of 3.4 MB a second. The workers push without a pause. One run of 15 s each, on an overloaded machine.
+
+| Workers | Pending steps | Rows | Fault | Pushes a second | Peak of 2,048 MiB |
+|---|---|---|---|---|---|
+| 32 | 16 | 95% | | 56 | 1,726 |
+| 320 | 0 | 95% | | 52 | 1,784 |
+| 320 | 16 | 95% | | 43 | 1,783 |
+| 320 | 16 | 80% | A power loss | 0.2 | 1,817 |
+
+The memory stays bounded and no live server is evicted, but the rates miss the aim of 80%, and pending steps still cost a sixth. In a longer run, the stall after the power loss lasted about 25 s, and 30 to 45 pushes a second followed. It is undiagnosed.
+
 The cost, in three alternating runs on an idle machine with 32 cores. The standard workload ran for 24 s with a crash after 10 s, and had no violation. The build also has other fixes of the same day, but not the lower limits of pipelined pushes.
 
 | | 0.4.0 | Now |
@@ -68,6 +79,6 @@ Eight large trainers were 8 to 10% slower in two of the runs, and the cause is u
 
 ## Not done
 
-- No run had rows at the limit, 8 GiB, ten times the capacity, a checkpoint, or a kernel that kills for memory.
+- No run had rows above 95% of the limit, 8 GiB, two crashes, a checkpoint, or a kernel that kills for memory.
 - Checkpoint buffers and empty tables are covered only by a fixed eighth of the headroom, and gaps below a page not at all.
 - Each connection can hold one incomplete request and one reply beyond the account.
