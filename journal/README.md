@@ -9,8 +9,10 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [Every request is a log entry](requests-as-log-entries.md)
 - [When a client resends](client-retries.md)
 - [A conditional write for loads](conditional-write.md)
+- [The order of overwrites and pushes](write-order.md)
 - [Altering a table: one push, one definition](table-definitions.md)
 - [Pushes of 2 GiB: flow control, and commits without repeats](large-push-flow-control.md)
+- [One memory account, and one window per range](flow-control.md)
 - [Records of past workers](worker-records.md)
 - [Short absences](short-absences.md)
 - [Copies and checkpoints that resume](resumed-copies.md)
@@ -56,6 +58,7 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [Disk durability](disk-durability.md)
 - [Syncs in rounds](sync-rounds.md)
 - [Orderly stops](orderly-stop.md)
+- [Saves that SIGKILL interrupts](partial-saves.md)
 - [One deadline for the drain of a stop](stop-deadline.md)
 - [One capacity: a server holds only what it can save](one-capacity.md)
 - [A push limit that can fall to 0](push-limit-without-a-floor.md)
@@ -67,6 +70,7 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 ## Checkpoints and serving
 
 - [Checkpoints](checkpoints.md)
+- [Who may remove a checkpoint](checkpoint-ownership.md)
 - [Keeping checkpoints through drains](checkpoint-handover.md)
 - [The managers own restores](restore-in-place.md)
 - [Rollback and retention](rollback.md)
@@ -115,6 +119,8 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [Restarts of a PyTorch job: a position instead of guesses](restart-rules.md)
 - [Waiting for the pushes of other ranks](order-of-rank-pushes.md)
 - [Lookups on a GPU, and TorchRec](gpu-trainers.md)
+- [Stateful loaders](stateful-loaders.md)
+- [Which mistakes a job can detect](undetected-mistakes.md)
 - [The shard queue](shard-queue.md)
 - [AveragedDense](averaged-dense.md)
 
