@@ -118,7 +118,7 @@ class PublicationTest : public testing::Test {
   }
 
   void compact_versions() {
-    Compactor compactor(publication_, publication_.find_path(publication_.list_versions(), {}), {});
+    Compactor compactor(publication_, publication_.find_path(publication_.list_versions(), {}), {}, {});
     while (!compactor.take_result()) std::this_thread::sleep_for(1ms);
   }
 
