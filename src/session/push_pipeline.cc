@@ -95,6 +95,7 @@ void PushPipeline::handle_stage_reply(Push& push, const Reply& reply) {
     // Some range must record the sequence before it is committed, or a successor of this process would reuse it.
     send_fragment(push, build_push(*router_.get_routes().get_range_index(), {}).front(), kPlaceholderTag);
   }
+  if (reply.status.is_ok()) progress_time_ = router_.get_transport().get_time();
   if (reply.status.is_ok() && push.observer) push.observer(reply);
   const bool was_blocked = partly_sent_push_ != nullptr;
   if (was_blocked) resume_last_push();

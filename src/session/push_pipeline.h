@@ -111,7 +111,7 @@ class PushPipeline {
   Push* partly_sent_push_ = nullptr;
   uint64_t last_sequence_ = 0;
   uint64_t heartbeat_sequence_ = 0;  // The value of last_sequence_ one heartbeat interval ago.
-  TimePoint progress_time_;          // When a push was last sent with none before it, or committed.
+  TimePoint progress_time_;  // When a push was last sent with none before it, had a fragment staged, or was committed.
   Duration last_start_time_{};
   bool stops_at_failed_push_ = false;
   Status failed_step_outcome_;  // Of the first that has left pushes_.

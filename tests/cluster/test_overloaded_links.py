@@ -2,10 +2,12 @@
 
 import contextlib
 import re
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 
 import chainps
 
@@ -38,3 +40,26 @@ def test_saturated_links_evict_no_server(namespace_cluster):
     logs = "".join(cluster.read_log(manager) for manager in cluster.managers)
     evictions = re.findall(r"map (\d+): (.* evicted: .*)", logs)
     assert [reason for version, reason in evictions if int(version) > status["map_version"]] == []
+
+
+SLOW_WORKER = """
+import sys, chainps, numpy as np
+with chainps.connect(sys.argv[1], "slow", timeout=120) as client:
+    client.get_table("item").push(np.arange(60_000), -np.ones((60_000, 256), np.float32))
+"""
+
+
+@pytest.mark.large
+def test_push_on_a_slow_link_completes_while_another_worker_syncs(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(servers=16, ranges=64, thread_count=1)
+    host = cluster.network.add_host("worker")
+    cluster.network.limit_rate("worker", 25)
+    with chainps.connect(cluster.file, timeout=180) as client:
+        table = client.create_table("item", 256, chainps.SGD(lr=1))
+        worker = host.start_process(sys.executable, "-c", SLOW_WORKER, cluster.file, log_name="worker")
+        while worker.poll() is None:
+            client.sync()
+            time.sleep(0.5)
+        assert worker.returncode == 0
+        assert (table.pull(np.arange(60_000)) == 1).all()
