@@ -36,3 +36,8 @@ complete run. The error code of the listing alone now decides that a directory i
 The first repair of the drain test filled the servers further, so that no repair would fit. The managers then refused the drains at once, since
 they accept one only if some replica can move. Counting only idle time towards a drain's timeout was also considered: the gaps between the hundreds of copies of
 a large drain would have added up to it.
+
+## A deadlock in PyTorch 2.6
+
+`test_client_releases_the_store_of_a_destroyed_group` hung once on 2.6. The destructor of a Gloo group joins its threads while it holds the GIL, for which one of them waits.
+A loop that creates and destroys groups around plain `torch.nn` modules hangs in the same way. Any rank destroys its group when it ends, so CI runs `test_torch_distributed.py` only on the pinned release.
