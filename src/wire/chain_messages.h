@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/ids.h"
+#include "base/time.h"
 #include "wire/frame.h"
 
 // Messages between servers. A chain link also carries MapUpdate, and kRequest frames: log entries, and the
@@ -20,10 +21,21 @@ struct LinkHello {
   uint64_t generation = 0;  // Increases with each connection, so that a delayed hello cannot replace a newer one.
 };
 
+/// What a server tells its chain neighbours, which compare their own load with it. See LoadShedder.
+struct ServerLoad {
+  uint32_t pressure_percent = 0;  // Of its busiest thread.
+  Duration min_lag{};             // Of its fastest link, smoothed. 0 from a server that does not report its load.
+
+  bool operator==(const ServerLoad&) const = default;
+};
+
 struct LinkPing {
   static constexpr FrameType kType = FrameType::kLinkPing;
   bool is_answer = false;
   bool is_receipt = false;  // It only shows that the sender receives bytes, and is neither a ping nor an answer.
+  ServerLoad load;          // Not in a receipt.
+
+  static constexpr std::array kEarlierFieldCounts = {2, 2, 2, 2};
 };
 
 inline constexpr LogIndex kFirstBatch{0};

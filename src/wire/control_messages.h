@@ -68,6 +68,15 @@ struct MapNotice {
   Duration link_backlog{};  // In the answer to a ClientHeartbeat: see LinkSet::get_backlog().
 };
 
+/// From an overloaded server thread: the client should exchange its requests and replies with other members. It only
+/// selects among routes that are always valid, so no guarantee depends on it. See LoadShedder.
+struct GatewayAdvice {
+  static constexpr FrameType kType = FrameType::kGatewayAdvice;
+  static constexpr uint32_t kVersion = 5;
+  static constexpr Duration kMaxDuration = 20s;
+  Duration duration{};  // It replaces that of the earlier advice, so 0 withdraws that.
+};
+
 /// Answered with a MapUpdate if the receiver's map is newer than `known_version`. Otherwise a server sends a client
 /// its next map or a MapNotice, if that map follows soon (see MapSubscriptions).
 struct MapRequest {
@@ -172,6 +181,9 @@ struct LinkReport {
 struct ThreadLoad {
   uint32_t busy_percent = 0;
   uint32_t cpu_percent = 0;
+  uint32_t shed_percent = 0;  // The present share of its clients that it advises to use other gateways.
+
+  static constexpr std::array kEarlierFieldCounts = {2, 2, 2, 2};
 };
 
 struct SurveyPeer {

@@ -35,6 +35,7 @@ enum class FrameType : uint32_t {
   kThreadSelector = 33,  // wire/thread_channels.h
   kMapFenceRequest = 40,
   kServiceSuspension = 41,
+  kGatewayAdvice = 42,
 
   // wire/worker_report.h
   kWorkerListRequest = 44,

@@ -69,6 +69,7 @@ void for_each_example(const Visitor& visitor) {
       TableResponse{.tables = {{TableId{1}, spec}}},
       SuspectList{.suspects = make_ids({1, 2})},
       ServiceSuspension{},
+      GatewayAdvice{},
       RegistryRequest{},
       ShareRequest{.share = {1}},
       ShareResponse{.held_parts = {1}, .finished_parts = {{}}},
