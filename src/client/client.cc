@@ -57,21 +57,22 @@ ThreadPool* select_pool(const ClientCore& core, const std::vector<Part>& parts) 
   return is_large_call(parts) ? core.get_options().io_thread->get_pool() : nullptr;
 }
 
-PullPlan prepare_pull(const ClientCore& core, const std::vector<TablePull>& pulls, SectionKind kind) {
+PullPlan prepare_pull(const ClientCore& core, const std::vector<TablePull>& pulls, SectionKind kind, bool is_blocking) {
   const std::vector<PullPart> parts = make_pull_parts(core.get_cluster_id(), pulls, kind);
   PullPlan plan = plan_pull(*core.get_range_index(), parts, {core.get_options().bfloat16, select_pool(core, parts)});
+  plan.is_blocking = is_blocking;
   core.get_recorder().record_pull(parts, TimePoint::clock::now());
   return plan;
 }
 
 Call start_pull(ClientCore& core, const std::vector<TablePull>& pulls, SectionKind kind, const Deadline& deadline,
-                Completion completion = {}) {
+                bool is_blocking = true, Completion completion = {}) {
   if (SegmentPool* segments = core.get_segments()) {
     SharedRowsCommand command = make_shared_pull(*segments, make_pull_parts(core.get_cluster_id(), pulls, kind));
     Call call = make_call({.byte_count = count_command_bytes(command)}, std::move(completion));
     return core.submit_call({std::move(call), std::move(command)}, deadline);
   }
-  PullPlan plan = prepare_pull(core, pulls, kind);
+  PullPlan plan = prepare_pull(core, pulls, kind, is_blocking);
   Call call = make_call({.byte_count = estimate_bytes(plan)}, std::move(completion));
   return core.submit_call({std::move(call), PullCommand{std::move(plan)}, collect_tables(pulls)}, deadline);
 }
@@ -161,7 +162,7 @@ SessionCommand extract_repeated_pull(SessionCommand& command, const Call& push) 
 /// Returns the push and the pull.
 std::pair<Call, Call> start_push_pull(ClientCore& core, const std::vector<TablePush>& pushes,
                                       const std::vector<TablePull>& pulls, const PushOptions& options,
-                                      const Deadline& deadline, Completion completion = {}) {
+                                      const Deadline& deadline, bool is_blocking = true, Completion completion = {}) {
   // `completion` receives the push's failure, so flush() must not report it again.
   const auto ignore_status = [](const Status&) {};
   PreparedPush push =
@@ -174,7 +175,7 @@ std::pair<Call, Call> start_push_pull(ClientCore& core, const std::vector<TableP
     push.call->byte_count += count_command_bytes(pull_rows);
     submission.command = SharedPushPullCommand{*std::move(push.shared_rows), pull, std::move(pull_rows)};
   } else {
-    PullPlan plan = prepare_pull(core, pulls, SectionKind::kRead);
+    PullPlan plan = prepare_pull(core, pulls, SectionKind::kRead, is_blocking);
     push.call->byte_count += estimate_bytes(plan);
     submission.command = PushPullCommand{std::move(push.fragments), pull, std::move(plan)};
   }
@@ -298,7 +299,8 @@ void Client::pull(const std::vector<TablePull>& pulls, Timeout timeout) {
 }
 
 Future Client::pull_async(const std::vector<TablePull>& pulls, Completion completion) {
-  return {core_, start_pull(*core_, pulls, SectionKind::kRead, core_->make_deadline({}), std::move(completion))};
+  return {core_, start_pull(*core_, pulls, SectionKind::kRead, core_->make_deadline({}), /*is_blocking=*/false,
+                            std::move(completion))};
 }
 
 void Client::pull_optimizer_state(const std::vector<TablePull>& pulls, Timeout timeout) {
@@ -397,8 +399,8 @@ void Client::push_pull(const std::vector<TablePush>& pushes, const std::vector<T
 
 PushPullFutures Client::push_pull_async(const std::vector<TablePush>& pushes, const std::vector<TablePull>& pulls,
                                         const PushOptions& options, Completion completion) {
-  const auto [push, pull] =
-      start_push_pull(*core_, pushes, pulls, options, core_->make_deadline(options.timeout), std::move(completion));
+  const auto [push, pull] = start_push_pull(*core_, pushes, pulls, options, core_->make_deadline(options.timeout),
+                                            /*is_blocking=*/false, std::move(completion));
   return {{core_, push}, {core_, pull}};
 }
 

@@ -41,6 +41,13 @@ Buffer concatenate_sections(const Buffer& first, const Buffer& second) {
   return request;
 }
 
+PullOrder::Tables list_tables(const PullPlan& plan) {
+  PullOrder::Tables tables;
+  for (size_t index = 0; index < plan.parts.size() && !plan.requests.empty(); ++index)
+    tables.push_back(plan.partition.get_part(index).section.table);
+  return tables;
+}
+
 }  // namespace
 
 PullPlan plan_pull(const RangeIndex& ranges, std::span<const PullPart> parts, const PullPlanOptions& options) {
@@ -67,6 +74,13 @@ PullPlan plan_pull(const RangeIndex& ranges, std::span<const PullPart> parts, co
   return plan;
 }
 
+PullCall::PullCall(Router& router, Completion completion, PullOrder& order, PullPlan plan)
+    : RangeCall(router, std::move(completion)),
+      plan_(std::move(plan)),
+      order_entry_(order, list_tables(plan_), plan_.is_blocking, [this] {
+        if (is_started_) start();
+      }) {}
+
 Buffer PullCall::build_request(const RowSlice& slice) const {
   const uint16_t flags = plan_.has_bfloat16_replies ? kBfloat16Reply : 0;
   return plan_.partition.build_request({.operation = Operation::kPull, .flags = flags}, slice);
@@ -74,8 +88,21 @@ Buffer PullCall::build_request(const RowSlice& slice) const {
 
 // A request's tag is its index in the plan.
 void PullCall::send_requests() {
+  is_started_ = true;
+  if (!has_pending_requests() && order_entry_.try_restart()) {
+    copies_.emplace(plan_.pool);  // It awaits the copies of the outdated rows.
+    fused_reads_.clear();
+    next_request_ = 0;
+    has_waited_ = true;
+  }
+  if (!order_entry_.may_send()) {
+    has_waited_ = true;
+    return;
+  }
   if (plan_.pool != nullptr && !bulk_transfer_) bulk_transfer_.emplace(get_router());
-  const Router::Batch batch(get_router());
+  // Pulls that have waited are sent in a burst, in which a direct request would overtake a relayed one.
+  std::optional<Router::Batch> batch;
+  if (!has_waited_) batch.emplace(get_router());
   for (; next_request_ < plan_.requests.size(); ++next_request_) {
     const RowSlice& slice = plan_.requests[next_request_];
     if (!is_window_open(plan_.partition, slice, requested_bytes_)) return;
@@ -85,17 +112,26 @@ void PullCall::send_requests() {
     requested_bytes_ += count_reply_bytes(request);
     send_request(std::move(request), next_request_);
   }
+  order_entry_.mark_sent();
+}
+
+bool PullCall::try_complete() {
+  if (order_entry_.try_confirm(get_router().get_routes())) return true;
+  send_requests();
+  return false;
 }
 
 void PullCall::handle_success(const Reply& reply) {
   requested_bytes_ -= reply.body.size();
-  copies_.run_task([this, index = reply.tag, arc = reply.arc, values = reply.body.data(), owner = *reply.frame] {
+  order_entry_.record_read(reply.arc, reply.index);
+  copies_->run_task([this, index = reply.tag, arc = reply.arc, values = reply.body.data(), owner = *reply.frame] {
     copy_rows(plan_.requests[index], arc, values);
   });
   send_requests();
 }
 
 void PullCall::fuse_reads(std::span<Buffer> fragments) {
+  if (!order_entry_.may_fuse()) return;
   fused_reads_.reserve(plan_.partition.get_ranges().size());
   for (size_t index = 0, fused_bytes = 0; index < fragments.size() && fused_bytes < kWindowBytes; ++index) {
     const RowSlice* read = find_range(get_header<RequestHeader>(fragments[index]).arc);
@@ -109,6 +145,7 @@ void PullCall::fuse_reads(std::span<Buffer> fragments) {
     fused_reads_[read->arc] = {value_bytes};
     fused_bytes += fragments[index].size() + value_bytes;
   }
+  if (fused_reads_.size() == plan_.partition.get_ranges().size()) order_entry_.mark_fused();
 }
 
 // A recovery may resend the fragment, and the later reply must win, so these copies stay on the session's thread.
@@ -122,6 +159,7 @@ void PullCall::handle_fused_reply(const Reply& reply) {
   if (reply.body.size() != round_up(read.value_bytes, kFrameAlignment) || reply.index < progress.highest_index) return;
   copy_rows(*find_range(reply.arc), reply.arc, reply.body.data());
   read.is_answered = true;
+  order_entry_.record_read(reply.arc, reply.index);
 }
 
 const RowSlice* PullCall::find_range(const Arc& arc) const {

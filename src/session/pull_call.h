@@ -8,6 +8,7 @@
 
 #include "base/thread_pool.h"
 #include "session/bulk_transfer.h"
+#include "session/pull_order.h"
 #include "session/range_call.h"
 #include "session/row_partition.h"
 
@@ -35,6 +36,7 @@ struct PullPlan {
   std::vector<RowSlice> requests;  // The ranges take turns, so that any window of them loads all servers.
   bool has_bfloat16_replies = false;
   ThreadPool* pool = nullptr;
+  bool is_blocking = false;  // Its thread begins no other call until it has completed.
 };
 
 /// The result refers only to the outputs. May run on any thread, and `ranges` may be outdated.
@@ -46,8 +48,7 @@ PullPlan plan_pull(const RangeIndex& ranges, std::span<const PullPart> parts, co
 /// outcome.
 class PullCall final : public RangeCall {
  public:
-  PullCall(Router& router, Completion completion, PullPlan plan)
-      : RangeCall(router, std::move(completion)), plan_(std::move(plan)) {}
+  PullCall(Router& router, Completion completion, PullOrder& order, PullPlan plan);
 
   /// Before start(): appends the ids to the `fragments` of a push, on each range where both fit one request.
   void fuse_reads(std::span<Buffer> fragments);
@@ -57,6 +58,7 @@ class PullCall final : public RangeCall {
  private:
   void send_requests() override;
   void handle_success(const Reply& reply) override;
+  bool try_complete() override;
   [[nodiscard]] Buffer build_request(const RowSlice& slice) const;
   /// Returns null if the plan has no range with exactly this arc.
   [[nodiscard]] const RowSlice* find_range(const Arc& arc) const;
@@ -71,11 +73,14 @@ class PullCall final : public RangeCall {
   };
 
   PullPlan plan_;
+  PullOrder::Entry order_entry_;
+  bool is_started_ = false;
+  bool has_waited_ = false;  // For an earlier pull.
   boost::container::flat_map<Arc, FusedRead> fused_reads_;
   size_t next_request_ = 0;
   size_t requested_bytes_ = 0;  // The values of the unanswered requests.
   std::optional<BulkTransfer> bulk_transfer_;
-  TaskGroup copies_{plan_.pool};  // They write disjoint rows, and use plan_.
+  std::optional<TaskGroup> copies_{plan_.pool};  // They write disjoint rows, and use plan_.
 };
 
 }  // namespace chainps

@@ -28,7 +28,7 @@ void RangeCall::handle_reply(const Reply& reply) {
 }
 
 void RangeCall::finish_if_idle(const Status& status) {
-  if (!has_pending_requests()) std::exchange(completion_, nullptr)(status);
+  if (!has_pending_requests() && (!status.is_ok() || try_complete())) std::exchange(completion_, nullptr)(status);
 }
 
 void BatchCall::send_requests() {

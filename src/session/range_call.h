@@ -22,6 +22,8 @@ class RangeCall : public RequestGroup {
   virtual void send_requests() = 0;
   /// May send further requests.
   virtual void handle_success(const Reply& /*reply*/) {}
+  /// Called when no request is pending. After false, the call has sent further requests, or calls start() again.
+  virtual bool try_complete() { return true; }
 
   void handle_reply(const Reply& reply) final;
   void finish_if_idle(const Status& status);

@@ -69,7 +69,7 @@ CallId Session::pull(PullPlan plan, Completion completion) {
     finish_call(call, {});
   };
   return start_call(std::move(completion), [&](CallId call) {
-    call_ranges<PullCall>(call, finish_pull, std::move(plan));
+    call_ranges<PullCall>(call, finish_pull, pull_order_, std::move(plan));
     pipeline_->postpone_commits();
   });
 }
@@ -82,7 +82,7 @@ CallId Session::push_pull(std::vector<Buffer> fragments, uint64_t step, Completi
     reporter_->measure_pull(pull_completion);
   }
   return start_call(std::move(pull_completion), [&](CallId call) {
-    auto owned_pull = std::make_unique<PullCall>(*router_, continue_call(call, {}), std::move(plan));
+    auto owned_pull = std::make_unique<PullCall>(*router_, continue_call(call, {}), pull_order_, std::move(plan));
     PullCall* pull = owned_pull.get();  // Valid while calls_ contains `call`.
     calls_.at(call).range_call = std::move(owned_pull);
     if (!guard) pull->fuse_reads(fragments);  // A preview must not show a push that its guard then discards.

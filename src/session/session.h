@@ -69,6 +69,7 @@ class Session {
             ScaledParts scaled_parts = {});
   /// Like push(), but the session keeps its last step. Finishing the call early does not withdraw the push.
   CallId push_without_step(std::vector<Buffer> fragments, Completion completion, std::shared_ptr<PushGuard> guard = {});
+  /// Pulls of one table complete in the order of their calls: see PullOrder.
   CallId pull(PullPlan plan, Completion completion);
   /// Pushes, and pulls rows that reflect the push, with shared requests where possible. Returns the pull, which
   /// completes after the push and fails if that does. Without `fragments`, the pull follows the earlier pushes.
@@ -137,6 +138,7 @@ class Session {
   std::unique_ptr<Router> router_;
   std::unique_ptr<PushPipeline> pipeline_;
   std::optional<WorkerReporter> reporter_;  // Set with `recorder`.
+  PullOrder pull_order_{transport_};
   std::map<CallId, Call> calls_;
   std::map<std::string, TableRecord> unfinished_drops_;  // By name. A drop stays here if its call is cancelled.
   uint64_t last_call_id_ = 0;

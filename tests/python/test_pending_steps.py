@@ -137,7 +137,6 @@ def test_push_with_nan_takes_one_default_step(cluster, table, name, max_pending_
     assert table.pull(range(6))[:, 0].tolist() == [1, 1, 0, 1, 1, 1]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="pulls that are in flight together are not ordered")
 def test_prefetched_pull_is_never_older_than_the_one_before_it(cluster, client, name):
     table, stop_event = client.create_table(name, 256, chainps.SGD(1)), threading.Event()
     ids = np.arange(100_000)  # Several windows, the last of which has the last id.

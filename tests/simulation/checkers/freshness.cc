@@ -46,7 +46,12 @@ void check_required_pushes(const TrackedRow& row, const RowRead& read) {
 
 void check_monotonicity(const TrackedRow& row, const RowRead& read) {
   for (const RowRead& other_read : row.reads) {
-    if (other_read.pushes.size() > read.pushes.size() && other_read.pull->succeeded_before(*read.pull)) {
+    const Call& other_pull = *other_read.pull;
+    const bool is_earlier = other_pull.worker == read.pull->worker ? other_pull.start_event < read.pull->start_event
+                                                                   : other_pull.succeeded_before(*read.pull);
+    // An overlapping pull may have read the push that `read` lists only as its preview.
+    const size_t push_count = read.pushes.size() + (contains_value(other_read.pushes, read.previewed_push) ? 1 : 0);
+    if (is_earlier && other_read.pushes.size() > push_count) {
       throw Violation("freshness: {} went backward between {} and {}", describe_row(row),
                       describe_call(*other_read.pull), describe_call(*read.pull));
     }

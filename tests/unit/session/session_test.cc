@@ -62,8 +62,9 @@ TEST_F(SessionTest, PullsAgainUnlessAFusedReplyHasCurrentRows) {
     const PushPart push{&table_, ids, output_};
     const PullPart pull{&table_, ids, output_};
     const RangeIndex& ranges = *session_->get_range_index();
-    session_->push_pull(build_push(ranges, {&push, 1}), step, record_outcome(), plan_pull(ranges, {&pull, 1}),
-                        record_outcome());
+    PullPlan plan = plan_pull(ranges, {&pull, 1});
+    plan.is_blocking = true;  // Only another thread's pull can overtake it.
+    session_->push_pull(build_push(ranges, {&push, 1}), step, record_outcome(), std::move(plan), record_outcome());
     return take_request(kStage);
   };
   send_reply(start_push_pull(1));  // Without rows.
