@@ -101,7 +101,7 @@ run_pytest() {
 run_pytest_workers() {
   local scheduler=worksteal
   uses_conda || scheduler=load # Debian 12 has pytest-xdist 3.1, and worksteal requires 3.2.
-  python -m pytest --numprocesses "$(get_job_count 3 6144)" --dist "$scheduler" --durations 10 "$@"
+  python -m pytest --numprocesses "$(get_job_count 2 6144)" --dist "$scheduler" --durations 10 "$@"
 }
 
 # Runs the unit and API tests and, unless CTEST_ARGUMENTs select tests, the Python tests marked "sanitized".
