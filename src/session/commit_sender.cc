@@ -90,6 +90,10 @@ void CommitSender::send_commits() {
       send_request(make_commit_request(range.arc));
     }
   });
+  if (notified_ranges.empty()) return;
+  // Notices start at the last range, so all clients would otherwise send theirs to the same one head in eight.
+  const auto offset = static_cast<ptrdiff_t>(to_underlying(routes.get_hello().client) % notified_ranges.size());
+  std::ranges::rotate(notified_ranges, notified_ranges.begin() + offset);
   while (!notified_ranges.empty()) send_notice(notified_ranges);
 }
 
