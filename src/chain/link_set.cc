@@ -70,13 +70,15 @@ void LinkSet::handle_frame(ConnectionId connection, Buffer frame) {
   Link& link = *connections_.at(connection);
   link.last_frame_time_ = transport_.get_time();
   link.recent_bytes_ += frame.size();
+  link.pacer_.record_frame(frame);
   const auto ping = decode_message<LinkPing>(frame);
+  if (ping && !ping->is_receipt) link.peer_load_ = ping->load;
   if (!ping) {
     observer_.handle_link_frame(link, std::move(frame));
   } else if (ping->is_receipt) {
     record_probe("link_receipt");
   } else if (!ping->is_answer) {
-    link.send_frame(encode_message(LinkPing{.is_answer = true}));
+    link.send_frame(encode_message(LinkPing{.is_answer = true, .load = server_load_}));
   } else if (const auto ping_time = std::exchange(link.unanswered_ping_time_, std::nullopt)) {
     link.round_trip_ = transport_.get_time() - *ping_time;
     link.path_.record_sample(link.round_trip_, transport_.get_path_statistics(connection), transport_.get_time());
@@ -106,6 +108,7 @@ void LinkSet::handle_tick(Duration pause) {
     heavy_traffic_deadline_ = now + kHeavyTrafficRetention;
   for (const auto& [key, link] : links_) {
     link->recent_bytes_ -= link->recent_bytes_ * (elapsed / 1us) / (kThroughputTimeConstant / 1us);
+    link->pacer_.handle_tick();
     if (!is_acquired(link)) {
       if (key.direction == LinkDirection::kDownstream) disconnect_link(*link);
       continue;
@@ -118,7 +121,7 @@ void LinkSet::handle_tick(Duration pause) {
     } else if (link->is_open_) {
       ping_time = now;
       link->received_bytes_.reset();
-      link->send_frame(encode_message(LinkPing{}));
+      link->send_frame(encode_message(LinkPing{.load = server_load_}));
     }
   }
   std::erase_if(
@@ -157,6 +160,15 @@ bool LinkSet::has_newly_silent_link() const {
     const Duration silence = now - entry.second->last_frame_time_;
     return is_acquired(entry.second) && silence >= kMinNewSilence && silence < kMaxNewSilence;
   });
+}
+
+std::vector<NeighbourSample> LinkSet::sample_neighbours() const {
+  std::vector<NeighbourSample> samples;
+  for (const auto& [key, link] : links_) {
+    if (is_acquired(link) && link->is_open_ && link->peer_load_.min_lag > Duration{})
+      samples.push_back({link->get_lag(transport_.get_time()), link->peer_load_});
+  }
+  return samples;
 }
 
 std::vector<LinkReport> LinkSet::build_reports() const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "chain/copy_window.h"
+#include "chain/link_pacer.h"
 #include "chain/path_monitor.h"
 #include "wire/chain_messages.h"
 #include "wire/control_messages.h"
@@ -16,6 +17,11 @@ namespace chainps {
 
 /// Where the peer of a link is. A server opens its downstream links and accepts its upstream links.
 enum class LinkDirection : uint8_t { kUpstream, kDownstream };
+
+struct NeighbourSample {
+  Duration lag{};  // See LinkReport.
+  ServerLoad load;
+};
 
 /// The connection to one neighbouring server thread, shared by all ranges that the two have in common.
 class Link {
@@ -30,7 +36,9 @@ class Link {
     if (!is_open_) return;
     recent_bytes_ += frame.size();
     copy_queue_.link_sent_bytes += frame.size();
-    transport_.send_frame(connection_, std::move(frame));
+    pacer_.record_frame(frame);
+    const Duration write_interval = pacer_.get_write_interval(frame);
+    transport_.send_paced_frame(connection_, std::move(frame), write_interval);
   }
 
  private:
@@ -52,7 +60,9 @@ class Link {
   Duration round_trip_{};
   uint64_t recent_bytes_ = 0;  // Sent and received. Decays exponentially.
   PathMonitor path_;           // Of `connection_`.
+  LinkPacer pacer_;
   CopyQueue copy_queue_;
+  ServerLoad peer_load_;
 };
 
 class LinkObserver {
@@ -87,6 +97,10 @@ class LinkSet final : public ConnectionHandler {
   [[nodiscard]] Duration get_backlog() const;
   /// Whether a peer has been silent for longer than its pings explain, but not for long.
   [[nodiscard]] bool has_newly_silent_link() const;
+  /// Later pings and answers carry `load`.
+  void set_server_load(const ServerLoad& load) { server_load_ = load; }
+  /// Returns a sample for each open link whose peer reports its load.
+  [[nodiscard]] std::vector<NeighbourSample> sample_neighbours() const;
 
   void handle_open(ConnectionId connection) override;
   void handle_frame(ConnectionId connection, Buffer frame) override;
@@ -111,6 +125,7 @@ class LinkSet final : public ConnectionHandler {
   ServerId server_;
   uint32_t thread_index_;
   uint64_t last_generation_ = 0;
+  ServerLoad server_load_;
   TimePoint tick_time_;
   uint64_t transferred_bytes_ = 0;  // Of the whole thread, at the last tick.
   TimePoint heavy_traffic_deadline_;

@@ -25,10 +25,12 @@ class Connection {
   /// Passes frames to the handler until the socket is drained or about `byte_budget` bytes are read. Returns the
   /// number of bytes read, and throws a ConnectionFailure.
   size_t receive_frames(size_t byte_budget);
-  /// Returns true if the caller must schedule flush_frames().
-  [[nodiscard]] bool send_frames(std::span<Buffer> frames);
+  /// Returns true if the caller must schedule flush_frames(), or flush_due_frames() for a chain link.
+  [[nodiscard]] bool send_frames(std::span<Buffer> frames, Duration write_interval);
   /// Writes what the socket accepts, and watches for EPOLLOUT while anything remains.
   void flush_frames();
+  /// Flushes a chain link unless all its frames may wait. Returns when to call it again, or TimePoint::max().
+  [[nodiscard]] TimePoint flush_due_frames(TimePoint now);
 
   void expect_input() { stall_detector_.expect_input(); }
   /// Call it every StallDetector::kCheckInterval while is_waiting_for_peer().
@@ -59,6 +61,8 @@ class Connection {
   SendMode send_mode_ = SendMode::kBatched;
   uint32_t timeout_factor_ = 1;
   bool is_socket_full_ = false;
+  TimePoint write_time_;                         // Of a chain link's last write.
+  TimePoint write_deadline_ = TimePoint::max();  // The earliest of the queued frames.
   StallDetector stall_detector_;
   AcknowledgementPolicy acknowledgements_;
   FrameReader reader_;

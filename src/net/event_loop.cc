@@ -69,6 +69,7 @@ std::pair<TimePoint, TimePoint> EventLoop::wait_for_events(Duration max_wait) {
   const Duration stall_check_slack = is_idle_worker() ? StallDetector::kCheckInterval : Duration{};
   TimePoint deadline = std::min(timers_.get_next_deadline(), connector_.get_next_deadline());
   deadline = std::min(deadline - stall_check_slack, stall_check_time_) + stall_check_slack;
+  deadline = std::min(deadline, link_write_deadline_);
   deadline = unflushed_connections_.empty() ? now + std::min(max_wait, deadline - now) : now;
 
   if (is_idle_worker()) {
@@ -125,8 +126,12 @@ size_t EventLoop::serve_connection(ConnectionId id, uint32_t events) {
 }
 
 void EventLoop::flush_connections() {
-  if (unflushed_connections_.empty()) return;
-  for (const ConnectionId link : chain_links_) connections_.at(link)->flush_frames();
+  if (unflushed_connections_.empty() && link_write_deadline_ == TimePoint::max()) return;
+  link_write_deadline_ = TimePoint::max();
+  for (const ConnectionId link : chain_links_) {
+    const TimePoint deadline = connections_.at(link)->flush_due_frames(TimePoint::clock::now());
+    link_write_deadline_ = std::min(link_write_deadline_, deadline);
+  }
   const size_t write_count =
       is_worker_ ? unflushed_connections_.size() : std::min(unflushed_connections_.size(), kMaxWritesPerFlush);
   for (const ConnectionId id : std::span(unflushed_connections_).first(write_count)) {
@@ -225,10 +230,10 @@ void EventLoop::set_send_mode(ConnectionId id, SendMode mode) {
   }
 }
 
-void EventLoop::send_frames(ConnectionId id, std::span<Buffer> frames) {
+void EventLoop::queue_frames(ConnectionId id, std::span<Buffer> frames, Duration write_interval) {
   if (reply_polls_.has_requests()) reply_polls_.record_output(get_time());
   Connection* connection = find_connection(id);
-  if (connection != nullptr && connection->send_frames(frames)) unflushed_connections_.push_back(id);
+  if (connection != nullptr && connection->send_frames(frames, write_interval)) unflushed_connections_.push_back(id);
   schedule_stall_check();
 }
 

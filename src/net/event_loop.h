@@ -65,7 +65,10 @@ class EventLoop final : public Transport {
   void set_send_mode(ConnectionId id, SendMode mode) override;
   void set_timeout_factor(ConnectionId id, uint32_t factor) override;
   void send_frame(ConnectionId id, Buffer frame) override { send_frames(id, {&frame, 1}); }
-  void send_frames(ConnectionId id, std::span<Buffer> frames) override;
+  void send_frames(ConnectionId id, std::span<Buffer> frames) override { queue_frames(id, frames, {}); }
+  void send_paced_frame(ConnectionId id, Buffer frame, Duration write_interval) override {
+    queue_frames(id, {&frame, 1}, write_interval);
+  }
   void expect_input(ConnectionId id) override;
   void add_pending_request(size_t row_bytes) override { reply_polls_.add_request(get_time(), row_bytes); }
   void remove_pending_request() override { reply_polls_.remove_request(get_time()); }
@@ -74,6 +77,7 @@ class EventLoop final : public Transport {
   [[nodiscard]] uint32_t get_protocol_version(ConnectionId id) const override;
   [[nodiscard]] ThreadTimes get_thread_times() const override;
   [[nodiscard]] uint64_t get_transferred_bytes() const override;
+  [[nodiscard]] uint64_t get_process_sent_bytes() const override { return Socket::get_process_sent_bytes(); }
   [[nodiscard]] TimePoint get_time() const override;
   [[nodiscard]] Duration get_wall_time() const override;
   uint64_t generate_random() override;
@@ -98,6 +102,7 @@ class EventLoop final : public Transport {
   std::pair<TimePoint, TimePoint> wait_for_events(Duration max_wait);
   void handle_events();
   size_t serve_connection(ConnectionId id, uint32_t events);
+  void queue_frames(ConnectionId id, std::span<Buffer> frames, Duration write_interval);
   void flush_connections();
   void schedule_stall_check();
   void close_stalled_connections();
@@ -121,6 +126,7 @@ class EventLoop final : public Transport {
   boost::unordered_flat_map<WatchId, Watch> watches_;
   uint64_t last_connection_id_ = 0;  // Or of a watch: both are tokens of `poller_`.
   std::vector<ConnectionId> chain_links_;
+  TimePoint link_write_deadline_ = TimePoint::max();  // The earliest of the frames that wait on `chain_links_`.
   std::vector<ConnectionId> unflushed_connections_;
   std::span<const epoll_event> unhandled_events_;
   bool has_all_ready_events_ = false;  // `unhandled_events_` names every connection that is ready.

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <climits>
 
 #include "net/close_on_fork.h"
@@ -27,6 +28,7 @@ constexpr int kTcpRtoMinUsOption = 45;                         // TCP_RTO_MIN_US
 constexpr int kMinRetransmissionTimeoutMicroseconds = 40'000;  // A peer may delay its ACK for this long.
 
 thread_local uint64_t thread_transferred_bytes = 0;
+std::atomic<uint64_t> process_sent_bytes = 0;
 
 tcp_info read_tcp_info(int descriptor) {
   tcp_info info{};
@@ -161,6 +163,7 @@ void Socket::send_queued(SendQueue& queue, bool has_more) {
     const size_t batch_count = std::min<size_t>(buffer_count, IOV_MAX);
     if (const ssize_t size = send_buffers(queue.get_buffers().first(batch_count), flags); size >= 0) {
       thread_transferred_bytes += size;
+      process_sent_bytes.fetch_add(size, std::memory_order_relaxed);
       queue.consume_bytes(size);
       if (queue.get_buffers().size() > buffer_count - batch_count) return;  // The socket is full.
     } else if (errno == EAGAIN) {
@@ -174,6 +177,8 @@ void Socket::send_queued(SendQueue& queue, bool has_more) {
 }
 
 uint64_t Socket::get_thread_transferred_bytes() { return thread_transferred_bytes; }
+
+uint64_t Socket::get_process_sent_bytes() { return process_sent_bytes.load(std::memory_order_relaxed); }
 
 DeliveryState Socket::get_delivery_state() const {
   int output_bytes = 0;

@@ -98,6 +98,10 @@ class Transport {
   virtual void send_frames(ConnectionId connection, std::span<Buffer> frames) {
     for (Buffer& frame : frames) send_frame(connection, std::move(frame));
   }
+  /// Like send_frame(), but on a chain link the frame may wait until `write_interval` after the previous write.
+  virtual void send_paced_frame(ConnectionId connection, Buffer frame, Duration /*write_interval*/) {
+    send_frame(connection, std::move(frame));
+  }
   /// States that the peer owes an immediate answer. If no input follows within 2 s of the output's delivery, the
   /// connection may close with kBroken: a proxy acknowledges bytes even while it forwards none.
   virtual void expect_input(ConnectionId /*connection*/) {}
@@ -116,6 +120,8 @@ class Transport {
   [[nodiscard]] virtual ThreadTimes get_thread_times() const { return {}; }
   /// Sent and received on all connections, with incomplete frames.
   [[nodiscard]] virtual uint64_t get_transferred_bytes() const = 0;
+  /// Sent by all threads of the process.
+  [[nodiscard]] virtual uint64_t get_process_sent_bytes() const { return 0; }
 
   /// The time at which the current loop iteration began.
   [[nodiscard]] virtual TimePoint get_time() const = 0;

@@ -58,6 +58,36 @@ TEST_P(ConnectionTest, ChainLinkWritesAFullBatchAtOnceAndTheRestAfterTheIteratio
   run_until([&] { return server.frames.size() == 7; });
 }
 
+TEST_P(ConnectionTest, PacedFramesWaitForAnotherFrameOrAFullBatch) {
+  const ConnectionId connection = connect_and_wait(endpoint);
+  loop.set_send_mode(connection, SendMode::kChainLink);
+  loop.send_frame(connection, make_frame(64));
+  run_until([&] { return server.frames.size() == 1; });
+
+  for (int count = 0; count < 2; ++count) {
+    loop.send_paced_frame(connection, make_frame(64), 1h);
+    loop.run_iteration(0s);
+  }
+  EXPECT_EQ(loop.get_queued_bytes(connection), 128);
+  loop.send_frame(connection, make_frame(64));
+  run_until([&] { return server.frames.size() == 4; });
+  loop.send_paced_frame(connection, make_frame(48 * kKiB), 1h);
+  run_until([&] { return server.frames.size() == 5; });
+}
+
+TEST_P(ConnectionTest, PacedFrameWakesTheLoopAfterItsInterval) {
+  const ConnectionId connection = connect_and_wait(endpoint);
+  loop.set_send_mode(connection, SendMode::kChainLink);
+  const TimePoint start_time = loop.get_time();
+  loop.send_frame(connection, make_frame(64));
+  run_until([&] { return server.frames.size() == 1; });
+
+  loop.send_paced_frame(connection, make_frame(64), 20ms);
+  while (loop.get_queued_bytes(connection) > 0) loop.run_iteration(1h);
+  EXPECT_GE(loop.get_time() - start_time, 20ms);
+  run_until([&] { return server.frames.size() == 2; });
+}
+
 TEST_P(ConnectionTest, CloseDeliversQueuedFramesAndIsOrderly) {
   const ConnectionId connection = connect_and_wait(endpoint);
   loop.send_frame(connection, make_frame(64));
