@@ -92,6 +92,8 @@ class Transport {
   virtual void set_send_mode(ConnectionId connection, SendMode mode) = 0;
   /// Multiplies the timeouts after which the transport retransmits, or gives the connection up. See RetryBudget.
   virtual void set_timeout_factor(ConnectionId /*connection*/, uint32_t /*factor*/) {}
+  /// States the size of the cluster, from which the transport chooses the first timeouts of new connections.
+  virtual void set_server_count(size_t /*server_count*/) {}
   /// Queues one whole frame without copying it. The caller must not modify the bytes afterwards.
   virtual void send_frame(ConnectionId connection, Buffer frame) = 0;
   /// Like send_frame() for each of `frames`, which it moves. They share a socket write in every SendMode.
@@ -140,6 +142,7 @@ class Transport {
 /// Any server of `map` may become a peer in a failover. Skips those that were prefetched for `previous_map`.
 inline void prefetch_server_addresses(Transport& transport, const ClusterMap& map,
                                       const ClusterMap* previous_map = nullptr) {
+  transport.set_server_count(map.servers.size());
   for (const ServerRecord& server : map.servers) {
     if (server.is_available() && (previous_map == nullptr || !previous_map->is_available(server.info.id)))
       transport.prefetch_address(make_endpoint(server.info));
