@@ -9,7 +9,7 @@
 namespace chainps {
 namespace {
 
-constexpr int64_t kMinPacedClientCount = 32;
+constexpr int64_t kMinPacedClientCount = 16;
 constexpr Duration kIntervalPerClient = 5us;
 /// A call crosses up to four links, and waits about half an interval at each.
 constexpr Duration kMaxWriteInterval = 1ms;

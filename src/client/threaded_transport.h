@@ -32,6 +32,7 @@ class ThreadedTransport final : public Transport {
   void close_connection(ConnectionId id) override;
   void set_send_mode(ConnectionId id, SendMode mode) override;
   void set_timeout_factor(ConnectionId id, uint32_t factor) override;
+  void set_server_count(size_t server_count) override { loop_.set_server_count(server_count); }
   void send_frame(ConnectionId id, Buffer frame) override { send_frames(id, {&frame, 1}); }
   void send_frames(ConnectionId id, std::span<Buffer> frames) override;
   void expect_input(ConnectionId id) override;

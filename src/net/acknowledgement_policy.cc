@@ -15,4 +15,12 @@ void AcknowledgementPolicy::prepare_output(Socket& socket, TimePoint now) {
   if (was_idle) socket.delay_acknowledgement();
 }
 
+void NoticeAcknowledgementPolicy::handle_input(Socket& socket, bool ends_with_notice, TimePoint now) {
+  if (notice_time_) is_idle_after_notice_ = now - *notice_time_ >= AcknowledgementPolicy::kMinIdleTime;
+  notice_time_ = ends_with_notice ? std::optional(now) : std::nullopt;
+  if (!ends_with_notice || !is_idle_after_notice_) return;
+  socket.send_acknowledgement();
+  socket.delay_acknowledgement();
+}
+
 }  // namespace chainps

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "net/socket.h"
 
 namespace chainps {
@@ -23,6 +25,17 @@ class AcknowledgementPolicy {
   TimePoint input_time_;
   size_t input_bytes_ = 0;  // Since the last output.
   bool is_idle_after_large_input_ = false;
+};
+
+/// Times a server's TCP ACK of a commit notice, which no reply carries. If an idle period follows, Linux would send it
+/// from a timer, and then acknowledge the next request with a packet of its own too.
+class NoticeAcknowledgementPolicy {
+ public:
+  void handle_input(Socket& socket, bool ends_with_notice, TimePoint now);
+
+ private:
+  std::optional<TimePoint> notice_time_;  // If the last input ended with one.
+  bool is_idle_after_notice_ = false;
 };
 
 }  // namespace chainps

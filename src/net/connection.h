@@ -63,8 +63,10 @@ class Connection {
   bool is_socket_full_ = false;
   TimePoint write_time_;                         // Of a chain link's last write.
   TimePoint write_deadline_ = TimePoint::max();  // The earliest of the queued frames.
+  Duration congested_write_interval_{};
   StallDetector stall_detector_;
   AcknowledgementPolicy acknowledgements_;
+  NoticeAcknowledgementPolicy notice_acknowledgements_;
   FrameReader reader_;
   SendQueue queue_;
 };

@@ -18,6 +18,9 @@ constexpr size_t kMinReceiveWindowBytes = 48 * kKiB;
 /// A close that outlasted a partition would make Linux cache a round trip of seconds for the peer's machine, and derive
 /// the first retransmission timeout of new connections from it.
 constexpr Duration kCloseTimeout = 500ms;
+/// Such a cluster may get thousands of clients, and their first connections open before anybody can count them. With
+/// few clients, a connection's retransmission timeout falls to the short one within about ten round trips.
+constexpr size_t kMinLargeServerCount = 128;
 
 std::mt19937_64 create_random_engine() {
   const Secret entropy = generate_secret();
@@ -220,6 +223,11 @@ void EventLoop::close_connection(ConnectionId id) {
 
 void EventLoop::set_timeout_factor(ConnectionId id, uint32_t factor) {
   if (Connection* connection = find_connection(id)) connection->set_timeout_factor(factor);
+  if (factor > 1) Socket::set_long_initial_timeouts(true);
+}
+
+void EventLoop::set_server_count(size_t server_count) {
+  if (server_count >= kMinLargeServerCount) Socket::set_long_initial_timeouts(true);
 }
 
 void EventLoop::set_send_mode(ConnectionId id, SendMode mode) {

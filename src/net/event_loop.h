@@ -64,6 +64,7 @@ class EventLoop final : public Transport {
   void close_connection(ConnectionId id) override;
   void set_send_mode(ConnectionId id, SendMode mode) override;
   void set_timeout_factor(ConnectionId id, uint32_t factor) override;
+  void set_server_count(size_t server_count) override;
   void send_frame(ConnectionId id, Buffer frame) override { send_frames(id, {&frame, 1}); }
   void send_frames(ConnectionId id, std::span<Buffer> frames) override { queue_frames(id, frames, {}); }
   void send_paced_frame(ConnectionId id, Buffer frame, Duration write_interval) override {

@@ -24,11 +24,23 @@ constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kUserTimeoutMilliseconds = 60'000;
 
-constexpr int kTcpRtoMinUsOption = 45;                         // TCP_RTO_MIN_US. Kernels before 6.15 refuse it.
-constexpr int kMinRetransmissionTimeoutMicroseconds = 40'000;  // A peer may delay its ACK for this long.
+constexpr int kTcpRtoMinUsOption = 45;                  // TCP_RTO_MIN_US. Kernels before 6.15 refuse it.
+constexpr Duration kShortRetransmissionTimeout = 40ms;  // A peer may delay its ACK for this long.
+constexpr Duration kLongRetransmissionTimeout = 200ms;  // The default of Linux, which refuses more.
 
 thread_local uint64_t thread_transferred_bytes = 0;
 std::atomic<uint64_t> process_sent_bytes = 0;
+std::atomic<bool> has_long_initial_timeouts = false;
+
+void set_min_retransmission_timeout(int descriptor, Duration timeout) {
+  const auto microseconds = static_cast<int>(timeout / 1us);
+  setsockopt(descriptor, IPPROTO_TCP, kTcpRtoMinUsOption, &microseconds, sizeof(microseconds));
+}
+
+void set_initial_retransmission_timeout(int descriptor) {
+  set_min_retransmission_timeout(descriptor,
+                                 has_long_initial_timeouts ? kLongRetransmissionTimeout : kShortRetransmissionTimeout);
+}
 
 tcp_info read_tcp_info(int descriptor) {
   tcp_info info{};
@@ -62,7 +74,7 @@ Socket Socket::create_for(const SocketAddress& address) {
   result.set_option(IPPROTO_TCP, TCP_NODELAY, 1);
   enable_keepalive(result.descriptor_);
   // With few packets in flight only a timeout recovers a loss. By default, that starts at 200 ms and doubles.
-  result.set_option(IPPROTO_TCP, kTcpRtoMinUsOption, kMinRetransmissionTimeoutMicroseconds);
+  set_initial_retransmission_timeout(result.descriptor_);
   result.set_option(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   // The pacing timers of BBR cost CPU time. Linux permits Reno to every user.
   if (!result.set_option(IPPROTO_TCP, TCP_CONGESTION, "cubic")) result.set_option(IPPROTO_TCP, TCP_CONGESTION, "reno");
@@ -103,6 +115,7 @@ Socket::~Socket() {
 }
 
 Socket Socket::accept_connection() const {
+  set_initial_retransmission_timeout(descriptor_);  // For the connections that arrive later.
   return Socket(open_close_on_fork_descriptor(
       [this] { return accept4(descriptor_, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); }));
 }
@@ -119,12 +132,17 @@ void Socket::close_early_on_exit(int rank) {
   if (copy >= 0) release_close_on_fork_descriptor(std::exchange(descriptor_, copy));
 }
 
-void Socket::slow_retransmissions(uint32_t factor) {
-  constexpr uint32_t kDefaultTimeoutMicroseconds = 200'000;  // Linux refuses more.
-  set_option(IPPROTO_TCP, kTcpRtoMinUsOption,
-             std::min(factor * kMinRetransmissionTimeoutMicroseconds, kDefaultTimeoutMicroseconds));
+void Socket::set_timeout_factor(uint32_t factor) {
+  if (factor == 1) return set_min_retransmission_timeout(descriptor_, kShortRetransmissionTimeout);
+  // Linux ignores variation below the minimum, so a minimum above the present margin would keep that from growing.
+  const tcp_info info = read_tcp_info(descriptor_);
+  const Duration margin = info.tcpi_rto * 1us - info.tcpi_rtt * 1us;
+  const Duration max_timeout = std::min<Duration>(factor * kShortRetransmissionTimeout, kLongRetransmissionTimeout);
+  set_min_retransmission_timeout(descriptor_, std::clamp(margin, kShortRetransmissionTimeout, max_timeout));
   set_option(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 0);
 }
+
+void Socket::set_long_initial_timeouts(bool is_enabled) { has_long_initial_timeouts = is_enabled; }
 
 void Socket::delay_acknowledgement() { set_option(IPPROTO_TCP, TCP_QUICKACK, 0); }
 
@@ -190,6 +208,11 @@ DeliveryState Socket::get_delivery_state() const {
           .is_retransmitting = info.tcpi_retransmits > 0 || info.tcpi_probes > 1,
           .acknowledgement_age = info.tcpi_last_ack_recv * 1ms,
           .round_trip = info.tcpi_rtt * 1us};
+}
+
+Duration Socket::get_queueing_delay() const {
+  const tcp_info info = read_tcp_info(descriptor_);
+  return info.tcpi_unacked < 2 ? Duration{} : (info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_min_rtt)) * 1us;
 }
 
 PathStatistics Socket::get_path_statistics() const {

@@ -26,7 +26,7 @@ class LinkPacerTest : public testing::Test {
 
 TEST_F(LinkPacerTest, IntervalGrowsWithTheClients) {
   EXPECT_EQ(run_tick(0, 1), 0us);
-  EXPECT_EQ(run_tick(100, 24), 0us);
+  EXPECT_EQ(run_tick(100, 12), 0us);
   const Duration interval = run_tick(200, 100);
   EXPECT_GT(interval, 0us);
   EXPECT_LT(interval, 1ms);

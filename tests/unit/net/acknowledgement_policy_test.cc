@@ -46,5 +46,18 @@ TEST_F(AcknowledgementPolicyTest, BusyClientDelaysEveryAcknowledgement) {
   EXPECT_EQ(run_step(1ms), std::pair(true, true));
 }
 
+TEST_F(AcknowledgementPolicyTest, ServerKeepsDelayingAfterANoticeThatAnIdlePeriodFollows) {
+  NoticeAcknowledgementPolicy notice_policy;
+  const auto receive_notice = [&](Duration idle_time) {
+    notice_policy.handle_input(socket, /*ends_with_notice=*/false, now += idle_time);
+    socket.send_acknowledgement();  // Ends the delaying, so that only the policy can resume it.
+    notice_policy.handle_input(socket, /*ends_with_notice=*/true, now += 5ms);
+    return is_acknowledgement_delayed();
+  };
+  EXPECT_FALSE(receive_notice(0ms));
+  EXPECT_TRUE(receive_notice(200ms));
+  EXPECT_FALSE(receive_notice(5ms));
+}
+
 }  // namespace
 }  // namespace chainps
