@@ -9,7 +9,16 @@ import time
 
 import numpy as np
 import pytest
-from harness import TIMEOUT_S, count_rows, get_error, has_planned_chains, list_servers, read_metrics, wait_until
+from harness import (
+    TIMEOUT_S,
+    count_rows,
+    get_error,
+    has_planned_chains,
+    list_servers,
+    read_cluster_file,
+    read_metrics,
+    wait_until,
+)
 
 import chainps
 
@@ -128,12 +137,16 @@ def stop_servers(cluster, stop_signal, names, timeout_s=TIMEOUT_S):
 
 
 def stop_servers_in_one_map(cluster):
-    """A manager that saw one stop before the others would remove that server from its chains."""
+    """A map with only the first stop would remove that server from its chains, so etcd is unreachable meanwhile."""
+    port = read_cluster_file(cluster.source_file)["etcd_endpoints"][0].rpartition(":")[2]
+    chain = f"type filter hook output priority 0; tcp dport {port} reject with tcp reset;"
     for name in cluster.managers:
-        cluster.processes[name].send_signal(signal.SIGSTOP)
+        cluster.hosts[name].run_command("nft", f"add table ip etcd; add chain ip etcd output {{ {chain} }}")
+    for name in cluster.managers:
+        wait_until(lambda name=name: "cannot reconfigure" in cluster.read_log(name).rpartition("etcd is available")[2])
     stop_servers(cluster, signal.SIGINT, cluster.servers)
     for name in cluster.managers:
-        cluster.processes[name].send_signal(signal.SIGCONT)
+        cluster.hosts[name].run_command("nft", "delete table ip etcd")
     status = cluster.wait_for_status(lambda status: list_servers(status, "stopped") == cluster.servers)
     assert {len(entry["members"]) for entry in status["ranges"]} == {3}
 
