@@ -22,8 +22,11 @@ uint64_t DiskAdmission::get_disk_limit() const {
       persistence != nullptr
           ? persistence->get_push_limit()
           : server_.directory.get_budget().get_unsynced_push_limit(log_.get_state().tables.get_state_bytes());
-  const uint64_t limit_bytes =
-      std::min({own_limit_bytes, downstream_limit_.disk_bytes, server_.limits.pending_push_bytes});
+  const LogPersistence* background_writer = log_.get_background_writer();
+  const uint64_t background_limit_bytes =
+      background_writer != nullptr ? background_writer->get_background_push_limit() : kNoLimit;
+  const uint64_t limit_bytes = std::min(
+      {own_limit_bytes, background_limit_bytes, downstream_limit_.disk_bytes, server_.limits.pending_push_bytes});
   return limit_bytes < kAmpleDiskLimitBytes ? limit_bytes : kNoLimit;
 }
 

@@ -119,7 +119,7 @@ void Joiner::handle_link_frame(Link& link, Buffer frame) {
 
 void Joiner::record_frame(const Buffer& frame) {
   if (config_.joiner_history.empty() || is_bug_seeded("no_joiner_log")) return;
-  if (!config_.is_synced() && joiner_log_.try_append_to_memory(frame)) return;
+  if (!config_.is_synced() && joiner_log_.try_append_to_memory(config_, frame)) return;
   if (!log_file_) {
     const auto handle_sync = [this](const LogWriter& writer) {
       joiner_log_.mark_file_synced(config_.epoch, writer.get_synced_bytes());

@@ -11,20 +11,34 @@ std::vector<Buffer> JoinerLog::Segment::copy_frames() const {
   return split_frames(Buffer::copy_from({storage.get(), used_bytes}));
 }
 
-bool JoinerLog::try_append_to_memory(const Buffer& frame) {
+size_t JoinerLog::compute_savable_bytes(const RangeConfig& config) const {
+  constexpr Duration kShortSaveDuration = 250ms;
+  const auto is_saving = [&](ServerId server) {
+    return server_.map.find_server(server)->state == ServerState::kStopping;
+  };
+  // A stop saves these logs too, so those of all threads may take a quarter of the disk limit.
+  size_t byte_count = server_.memory.get_savable_bytes() / 2;
+  // This server may be the next to stop, and its disk as slow. The logs precede its first copies, and may add a tenth.
+  if (!segments_.empty() && server_.transport.get_time() - first_append_time_ > kShortSaveDuration &&
+      std::ranges::any_of(config.former_members, is_saving, &FormerMember::server))
+    byte_count = std::min(byte_count, server_.memory.get_allocated_bytes() / 32);
+  return byte_count / server_.map.find_server(server_.id)->info.thread_count;
+}
+
+bool JoinerLog::try_append_to_memory(const RangeConfig& config, const Buffer& frame) {
   const size_t free_bytes =
       segments_.empty() ? 0 : Buffer::kBlockBytes - std::min(segments_.back().used_bytes, Buffer::kBlockBytes);
   // The unused end of a full segment takes memory too, and can be half of it.
   const size_t wasted_bytes = frame.size() > free_bytes ? free_bytes : 0;
-  // A stop saves these logs too, so those of all threads may take a quarter of the disk limit.
-  const size_t savable_bytes =
-      server_.memory.get_savable_bytes() / 2 / server_.map.find_server(server_.id)->info.thread_count;
   if (!files_.empty() || server_.is_durable() ||
       server_.joiner_log_bytes + wasted_bytes + frame.size() >
-          std::min(server_.account.get_joiner_log_budget(), savable_bytes)) {
+          std::min(server_.account.get_joiner_log_budget(), compute_savable_bytes(config))) {
     return false;
   }
-  if (segments_.empty()) first_map_version_ = server_.map.version;
+  if (segments_.empty()) {
+    first_map_version_ = server_.map.version;
+    first_append_time_ = server_.transport.get_time();
+  }
   if (frame.size() > free_bytes) {
     if (!segments_.empty()) segments_.back().wasted_bytes = wasted_bytes;
     segments_.push_back({server_.memory.allocate_log_segment(std::max(frame.size(), Buffer::kBlockBytes))});

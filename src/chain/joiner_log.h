@@ -27,7 +27,7 @@ class JoinerLog {
   JoinerLog& operator=(const JoinerLog&) = delete;
 
   /// Returns false if `frame` and all later ones belong in a file.
-  bool try_append_to_memory(const Buffer& frame);
+  bool try_append_to_memory(const RangeConfig& config, const Buffer& frame);
   /// Adds the file to which the joiner of `config` writes.
   DataFile add_file(const RangeConfig& config);
   /// Only then is the file of `epoch` read. Before its first sync it may not exist, and nothing in it was echoed.
@@ -59,9 +59,13 @@ class JoinerLog {
     [[nodiscard]] std::vector<Buffer> copy_frames() const;
   };
 
+  /// Returns what a stop could write of this thread's logs.
+  [[nodiscard]] size_t compute_savable_bytes(const RangeConfig& config) const;
+
   const ServerContext& server_;
   std::deque<Segment> segments_;
   MapVersion first_map_version_{};
+  TimePoint first_append_time_;
   std::vector<EpochFile> files_;
   std::optional<Epoch> first_complete_epoch_;  // Set while earlier frames are needed but missing.
 };

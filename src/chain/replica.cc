@@ -52,6 +52,7 @@ void Replica::handle_tick() {
   for (RangeLog* log : {idle_log_.get(), get_log()}) {
     if (log != nullptr && !is_replay_log_useful(*log)) log->set_replay_log(nullptr);
   }
+  if (early_snapshot_ && role_ && early_snapshot_->has_backpressure()) early_snapshot_->compact_if_due();
   if (role_) role_->handle_tick();
   // Each restart before the end of a repair would add a copy. With disk durability, a promotion needs a durable
   // replica.
@@ -136,7 +137,8 @@ void Replica::leave_chain() {
 }
 
 // Invariant: only a stop marker makes an early snapshot readable, because it may lack acknowledged entries until the
-// stop. A rebuild reads the unlisted files of the participants of synced epochs, so those write none.
+// stop. A rebuild reads the unlisted files of the participants of synced epochs, so those write none. One that a synced
+// epoch continues names kFirstEpoch until it has all earlier entries, and a rebuild takes that for no snapshot.
 bool Replica::may_write_early_snapshot(const RangeConfig& config) const {
   return !server_.is_durable() && config.has_member(server_.id) && !config.has_synced_participant(server_.id);
 }
@@ -145,6 +147,15 @@ void Replica::start_early_snapshot() {
   if (early_snapshot_ || !may_write_early_snapshot(config_)) return;
   early_snapshot_ = std::make_unique<ReplicaWriter>(server_.disk, config_.arc, *get_log());
   get_log()->set_background_writer(early_snapshot_.get());
+}
+
+void Replica::start_background_snapshot() {
+  start_early_snapshot();
+  if (early_snapshot_) early_snapshot_->enable_backpressure();
+}
+
+void Replica::discard_background_snapshot() {
+  if (early_snapshot_ && early_snapshot_->has_backpressure()) release_early_snapshot();
 }
 
 std::unique_ptr<ReplicaWriter> Replica::release_early_snapshot() {
@@ -163,7 +174,7 @@ void Replica::stop_serving() {
   if (synced_writer == nullptr || has_synced_snapshot()) return;
   // The log must not come to end in a snapshot that the stop marker may lack. Only the first copy of a range may take
   // the disk's time ahead of its turn.
-  if (compute_snapshot_rank(config_, server_.id) <= 1 && !server_.directory.has_replaceable_snapshot(config_))
+  if (is_first_writer(config_, server_.id) && !server_.directory.has_replaceable_snapshot(config_))
     early_snapshot_ = synced_writer->release_replica_writer();
   if (early_snapshot_) early_snapshot_->set_observer({});
   idle_log_->set_persistence(nullptr);
@@ -208,7 +219,9 @@ void Replica::end_role(bool keeps_log) {
 }
 
 void Replica::start_epoch(const RangeConfig& config) {
-  if (!may_write_early_snapshot(config)) release_early_snapshot();
+  // A synced epoch continues the early snapshot, or servers that stop one after another would begin theirs again.
+  std::unique_ptr<ReplicaWriter> early_snapshot = may_write_early_snapshot(config) ? nullptr : release_early_snapshot();
+  if (!config.has_member(server_.id) || !config.is_synced()) early_snapshot.reset();
   // A server that was evicted after the last epoch that it adopted was a member, even if it skipped its promotion.
   const FormerMember* former_member = config.find_former_member(server_.id);
   const bool was_evicted = former_member != nullptr && former_member->eviction_epoch > config_.epoch;
@@ -242,15 +255,15 @@ void Replica::start_epoch(const RangeConfig& config) {
               config.epoch, get_role_name(config, server_.id), server_.map.format_names(config.members),
               server_.map.format_names(config.joiners));
   }
+  if (config.has_member(server_.id) && config.is_synced() && idle_log_->get_persistence() == nullptr) {
+    idle_log_->set_persistence(std::make_unique<SyncedEpochWriter>(server_, config_, *idle_log_, joiner_log_,
+                                                                   synced_snapshot_, std::move(early_snapshot)));
+  }
   role_ = create_role(std::move(partial_copy));  // The old role holds its links until the new one has acquired them.
 }
 
 std::unique_ptr<Role> Replica::create_role(std::unique_ptr<RangeLog> partial_copy) {
   if (config_.has_member(server_.id)) {
-    if (config_.is_synced() && idle_log_->get_persistence() == nullptr) {
-      idle_log_->set_persistence(
-          std::make_unique<SyncedEpochWriter>(server_, config_, *idle_log_, joiner_log_, synced_snapshot_));
-    }
     if (LogPersistence* persistence = idle_log_->get_persistence()) persistence->record_epoch(config_.epoch);
     auto member = std::make_unique<Member>(server_, config_, std::move(idle_log_));
     if (member->is_head()) head_ = member.get();

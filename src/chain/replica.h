@@ -38,7 +38,10 @@ class Replica {
   /// Starts the final snapshot of a member that is still serving, unless its replica is on disk anyway. The snapshot
   /// follows the log until stop_serving(), and is removed if the server leaves the range first.
   void start_early_snapshot();
-  /// Returns null unless that has begun.
+  /// The same without a stop in sight. Pushes to the range then wait whenever the snapshot falls behind.
+  void start_background_snapshot();
+  void discard_background_snapshot();
+  /// Returns null unless either has begun.
   [[nodiscard]] const ReplicaWriter* get_early_snapshot() const { return early_snapshot_.get(); }
   /// Ends the role for good. get_log() then returns the most advanced complete replica, or null.
   void stop_serving();

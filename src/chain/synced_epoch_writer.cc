@@ -9,9 +9,20 @@ constexpr int64_t kMaxFirstSnapshotCount = 4;
 }  // namespace
 
 SyncedEpochWriter::SyncedEpochWriter(const ServerContext& server, const RangeConfig& config, RangeLog& log,
-                                     JoinerLog& joiner_log, SyncedSnapshot& snapshot)
-    : server_(server), config_(config), log_(log), joiner_log_(joiner_log), snapshot_(snapshot) {
-  snapshot_timer_.fire_within(0s);
+                                     JoinerLog& joiner_log, SyncedSnapshot& snapshot,
+                                     std::unique_ptr<ReplicaWriter> early_snapshot)
+    : server_(server),
+      config_(config),
+      log_(log),
+      joiner_log_(joiner_log),
+      snapshot_(snapshot),
+      replica_writer_(std::move(early_snapshot)) {
+  if (!replica_writer_) {
+    snapshot_timer_.fire_within(0s);
+    return;
+  }
+  record_probe("early_snapshot_continued");
+  replica_writer_->set_observer([this] { handle_snapshot_sync(); });
 }
 
 void SyncedEpochWriter::try_start_snapshot() {
@@ -67,6 +78,8 @@ std::optional<LogIndex> SyncedEpochWriter::get_durable_index() const {
 }
 
 void SyncedEpochWriter::handle_snapshot_sync() {
+  if (has_only_early_snapshot_ && !replica_writer_->get_durable_index()) return;
+  has_only_early_snapshot_ = false;
   // Even if it does not name `epoch_` yet, this file may be the only one with the entries of an earlier epoch.
   snapshot_.file = replica_writer_->get_current_file().get_file();
   if (!replica_writer_->get_durable_index()) return;

@@ -26,9 +26,9 @@ struct SyncedSnapshot {
 class SyncedEpochWriter final : public LogPersistence {
  public:
   /// `config`, `joiner_log` and `snapshot` outlive the writer. The last two keep its files for as long as a rebuild may
-  /// need them.
+  /// need them. `early_snapshot` is null, or has followed `log` until now.
   SyncedEpochWriter(const ServerContext& server, const RangeConfig& config, RangeLog& log, JoinerLog& joiner_log,
-                    SyncedSnapshot& snapshot);
+                    SyncedSnapshot& snapshot, std::unique_ptr<ReplicaWriter> early_snapshot);
 
   /// A range splits only after its repair, so the parts need no files.
   [[nodiscard]] std::unique_ptr<LogPersistence> split_off(const Arc& /*arc*/, RangeLog& /*part*/) const override {
@@ -62,6 +62,7 @@ class SyncedEpochWriter final : public LogPersistence {
   std::function<void()> observer_;
   Epoch epoch_{};
   std::unique_ptr<ReplicaWriter> replica_writer_;
+  bool has_only_early_snapshot_ = replica_writer_ != nullptr;  // It names no synced epoch yet.
   std::unique_ptr<LogWriter> log_file_;
   std::optional<uint64_t> log_end_bytes_;  // Set once `replica_writer_` is durable in `epoch_`.
   std::shared_ptr<void> snapshot_token_;

@@ -92,6 +92,7 @@ ServerOptions& configure_server_command(CLI::App& command) {
     const size_t limit_bytes =
         options->memory_limit_bytes > 0 ? options->memory_limit_bytes : get_default_memory_limit();
     Buffer::reserve_blocks(std::clamp(limit_bytes / 16, 2 * kMiB, 64 * kMiB));
+    options->capacity.grace_period = *grace_period;
     run_server(*options, signals, *grace_period);
   });
   return *options;

@@ -129,6 +129,11 @@ class DataDirectory {
   [[nodiscard]] const std::shared_ptr<void>& get_writer_token() const { return writer_token_; }
 
   void record_free_bytes(uint64_t free_bytes);
+  /// From now on the budget counts the replicas of which this server is the first writer.
+  void record_background_snapshot() {
+    budget_.include_first_copies();
+    budget_.adopt_map(map_, server_);
+  }
   /// Call it periodically. Keeps the budget current while the thread syncs no file.
   void update_budget();
   /// Call it periodically while a replica admits no push for lack of space. Unless it `awaits_snapshot`, a lasting

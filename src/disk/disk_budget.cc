@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/units.h"
+#include "disk/snapshot_rank.h"
 #include "wire/request.h"
 
 namespace chainps {
@@ -28,7 +29,8 @@ void DiskBudget::adopt_map(const ClusterMap& map, ServerId server) {
   may_start_syncing_ = map.durability == Durability::kMemory && map.replica_count > 1 &&
                        std::ranges::count_if(map.servers, &ServerRecord::is_available) < 2 * map.replica_count - 1;
   const auto is_on_disk = [&](const RangeConfig& range) {
-    return (map.durability == Durability::kDisk || range.is_synced() || may_start_syncing_) &&
+    return (map.durability == Durability::kDisk || range.is_synced() || may_start_syncing_ ||
+            (includes_first_copies_ && is_first_writer(range, server))) &&
            (range.has_member(server) || range.has_joiner(server));
   };
   replica_count_ = std::max<uint64_t>(std::ranges::count_if(map.ranges, is_on_disk), 1);

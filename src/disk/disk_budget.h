@@ -17,6 +17,8 @@ namespace chainps {
 class DiskBudget {
  public:
   void adopt_map(const ClusterMap& map, ServerId server);
+  /// Makes adopt_map() count the replicas that a BackgroundSave may write.
+  void include_first_copies() { includes_first_copies_ = true; }
   void set_free_bytes(uint64_t free_bytes);
   [[nodiscard]] uint64_t get_free_bytes() const { return free_bytes_; }
 
@@ -46,6 +48,7 @@ class DiskBudget {
   uint64_t replica_count_ = 1;
   uint64_t concurrent_snapshot_count_ = 1;
   bool may_start_syncing_ = false;
+  bool includes_first_copies_ = false;
 };
 
 }  // namespace chainps

@@ -219,6 +219,28 @@ void ReplicaWriter::compact_if_due() {
   start_snapshot();
 }
 
+void ReplicaWriter::enable_backpressure() {
+  if (std::exchange(has_backpressure_, true)) return;
+  disk_.directory.record_background_snapshot();
+  if (next_) take_reserved_space();
+}
+
+uint64_t ReplicaWriter::estimate_missing_bytes() const {
+  return current_ ? 0 : subtract_or_zero(count_live_bytes(log_), copied_bytes_);
+}
+
+uint64_t ReplicaWriter::get_background_push_limit() const {
+  if (!has_backpressure_) return UINT64_MAX;
+  // The backlog takes memory, and a stop must write it. It lasts for longer than a refused client waits.
+  const uint64_t max_backlog_bytes =
+      std::clamp<uint64_t>(count_live_bytes(log_) / 64, 8 * disk_.snapshot_step_bytes, 64 * disk_.snapshot_step_bytes);
+  if (count_unsynced_bytes() > max_backlog_bytes) return 0;
+  // A snapshot gains one step per sync, however many entries that covers. It would never end behind a full backlog.
+  if (next_ && appended_bytes_ - next_start_.appended_bytes > copied_bytes_ / 2 + 4 * disk_.snapshot_step_bytes)
+    return 0;
+  return get_push_limit();
+}
+
 uint64_t ReplicaWriter::get_push_limit() const {
   const DiskBudget& budget = disk_.directory.get_budget();
   const RangeState& state = log_.get_state();

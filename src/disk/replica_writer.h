@@ -35,13 +35,25 @@ class ReplicaWriter final : public LogPersistence {
   void start_snapshot() override;
   void compact_if_due() override;
   [[nodiscard]] uint64_t get_push_limit() const override;
+  [[nodiscard]] uint64_t get_background_push_limit() const override;
   [[nodiscard]] std::optional<LogIndex> get_durable_index() const override;
   void set_observer(std::function<void()> observer) override { observer_ = std::move(observer); }
   /// Call it at once on a writer without `sources`, if its snapshot takes the place of the replica's save.
   void take_reserved_space() { next_->take_reserved_space(count_live_bytes(log_)); }
+  /// Call it at once on a background writer that runs for longer than a drain. Without it, that limits no push.
+  void enable_backpressure();
+  [[nodiscard]] bool has_backpressure() const { return has_backpressure_; }
+  /// Returns about what the first snapshot has yet to write.
+  [[nodiscard]] uint64_t estimate_missing_bytes() const;
   /// Only the observer may call it. The file then has a durable snapshot, or continues one.
   [[nodiscard]] const LogWriter& get_current_file() const { return *current_; }
   [[nodiscard]] bool has_complete_snapshot() const { return current_ != nullptr; }
+  /// Returns the files that hold the entries up to get_durable_index().
+  [[nodiscard]] std::vector<DataFile> list_files() const {
+    std::vector<DataFile> files = retired_files_;
+    if (current_) files.push_back(current_->get_file());
+    return files;
+  }
   /// Returns the bytes that wait in memory for the disk.
   [[nodiscard]] uint64_t count_unsynced_bytes() const {
     uint64_t byte_count = 0;
@@ -87,6 +99,7 @@ class ReplicaWriter final : public LogPersistence {
   std::vector<DataFile> retired_files_;  // Needed until a later snapshot is durable.
   std::optional<LogIndex> retired_index_;
   bool continues_merged_parts_ = false;
+  bool has_backpressure_ = false;
 
   std::unique_ptr<LogWriter> current_;
   uint64_t snapshot_bytes_ = 0;  // The offset at which the snapshot of `current_` ends. 0 for a continuation.

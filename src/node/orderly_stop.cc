@@ -31,7 +31,10 @@ OrderlyStop::OrderlyStop(const ServerContext& server, std::vector<std::unique_pt
     // With disk durability, the files of every range continue in a snapshot.
     uint32_t tier = is_replacement ? kLogTier + 1 : kLogTier;
     if (!replica->has_synced_snapshot() && !server.is_durable()) {
-      tier = kFirstRankedTier + compute_snapshot_rank(replica->get_config(), server.id) +
+      // A complete early snapshot needs only one sync, and would go on compacting until its turn.
+      const ReplicaWriter* early_snapshot = replica->get_early_snapshot();
+      const bool is_written = early_snapshot != nullptr && early_snapshot->has_complete_snapshot();
+      tier = kFirstRankedTier + (is_written ? 0 : compute_snapshot_rank(replica->get_config(), server.id)) +
              (is_replacement ? kSnapshotRankCount : 0);
     }
     saves_.push_back({replica.get(), ReplicaSaver::Part::kSnapshot, tier, is_replacement});

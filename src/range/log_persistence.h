@@ -34,6 +34,8 @@ class LogPersistence {
 
   /// Returns how many bytes of pending pushes the disk has room for, or 0 if all must wait for a snapshot.
   [[nodiscard]] virtual uint64_t get_push_limit() const = 0;
+  /// The same for a background writer, which no acknowledgement waits for. It is also 0 while the disk is behind.
+  [[nodiscard]] virtual uint64_t get_background_push_limit() const { return UINT64_MAX; }
 
   /// Returns nullopt until the first snapshot and the recorded epoch are durable. So a member acknowledges nothing in
   /// an epoch that its files do not name.

@@ -48,6 +48,7 @@ class RangeLog {
   [[nodiscard]] LogPersistence* get_persistence() const { return persistence_.get(); }
   /// While it is not null, `writer` receives every entry too, but no acknowledgement waits for it.
   void set_background_writer(LogPersistence* writer) { background_writer_ = writer; }
+  [[nodiscard]] const LogPersistence* get_background_writer() const { return background_writer_; }
   /// The last entry that is as durable as the cluster requires, or nullopt if not even the rows are yet.
   [[nodiscard]] std::optional<LogIndex> get_durable_index() const {
     return persistence_ ? persistence_->get_durable_index() : get_last_index();

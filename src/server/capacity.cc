@@ -118,9 +118,10 @@ DiskDemand measure_disk_demand(const ServerNode& node, const ServerInfo& server)
     const Replica* replica = node.get_replicas().find_replica(range.id);
     if (replica == nullptr) continue;
     demand.unsaved_bytes += replica->get_joiner_log().get_segment_count() * Buffer::kBlockBytes;
-    // DiskBudget leaves space for the snapshots of a synced epoch.
+    // DiskBudget leaves space for the snapshots of a synced epoch, and for those of a BackgroundSave.
     const RangeLog* log = replica->get_log();
     if (log == nullptr || log->get_persistence() != nullptr || map.has_inherited_replica(server.id, range)) continue;
+    if (replica->get_early_snapshot() != nullptr && replica->get_early_snapshot()->has_backpressure()) continue;
     demand.unsaved_bytes += count_live_bytes(*log) + kFileOverheadBytes;
     demand.has_unsaved_replica = true;
   }

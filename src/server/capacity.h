@@ -56,6 +56,7 @@ class Capacity {
   uint64_t update_limits(const DiskDemand& demand);
   /// Call it from any thread, before the first write of the save.
   void release_space();
+  [[nodiscard]] bool is_saving() const { return is_saving_; }
 
  private:
   [[nodiscard]] uint64_t get_disk_limit_bytes() const;

@@ -20,6 +20,7 @@
 #include "os/polling.h"
 #include "os/random_id.h"
 #include "os/resources.h"
+#include "server/background_save.h"
 #include "server/capacity.h"
 #include "server/data_directory_lock.h"
 #include "server/former_replicas.h"
@@ -161,6 +162,11 @@ class ServerProcess::State {
         std::vector<HttpPage>{{"/metrics", MetricWriter::kContentType, [this] { return render_metrics(); }},
                               {"/ready", "text/plain", [this] { return render_readiness(); }},
                               {"/live", "text/plain", [this] { return render_liveness(); }}});
+    if (info.durability == Durability::kMemory && options.capacity.grace_period > 0s) {
+      background_save_.emplace(info, options.capacity.grace_period, [this](const BackgroundSave::NodeTask& task) {
+        for (ServerThread& thread : threads_) thread.run_task([&] { task(thread.node); });
+      });
+    }
     if (saves_replicas())
       capacity_thread_ =
           start_polling_thread("measure the disk", [this](const std::stop_token&) { update_capacity(); });
@@ -281,6 +287,8 @@ class ServerProcess::State {
     blocked_poll_count_ = former_replicas.needs_restart(memory_.get_usage()) ? blocked_poll_count_ + 1 : 0;
     if (blocked_poll_count_ >= kMinBlockedPollCount && !needs_restart_.exchange(true))
       write_warning("the former replicas leave no memory for their new copies");
+    if (background_save_ && !capacity_->is_saving())
+      background_save_->update_snapshots(*directory_->get_directory(), total.server_count);
   }
 
   /// Ends all roles, and moves the save if the data directory has changed. Returns false while no directory can take
@@ -345,6 +353,7 @@ class ServerProcess::State {
   PagePool memory_;
   std::optional<DataDirectoryLock> directory_;
   std::optional<Capacity> capacity_;
+  std::optional<BackgroundSave> background_save_;  // Only for `capacity_thread_`.
   std::deque<ServerThread> threads_;
   Listener listener_;
   std::optional<HttpServer> metrics_server_;

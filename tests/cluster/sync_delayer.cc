@@ -1,7 +1,7 @@
 // An LD_PRELOAD library that delays each fsync and fdatasync by 30 ms, or by CHAINPS_SYNC_DELAY_MS, and each read-only
 // open of a checkpoint's range file by CHAINPS_OPEN_DELAY_MS. A process's first CHAINPS_MISSING_OPEN_COUNT such opens
 // fail with ENOENT. Once it has written CHAINPS_WRITE_LIMIT_BYTES in blocks of 16 KiB or more, each further such write
-// blocks until SIGKILL.
+// blocks until SIGKILL. If CHAINPS_WRITE_LIMIT_FLAG names a file, only the writes after its creation count.
 #include <linux/fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -42,7 +42,9 @@ extern "C" int open(const char* path, int flags, unsigned mode) {
 extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t byte_count, off_t offset) {
   static std::atomic<size_t> written_bytes = 0;
   const size_t limit_bytes = read_setting("CHAINPS_WRITE_LIMIT_BYTES", 0);
-  if (limit_bytes > 0 && byte_count >= 16384 && written_bytes.fetch_add(byte_count) + byte_count > limit_bytes) {
+  const char* flag_path = secure_getenv("CHAINPS_WRITE_LIMIT_FLAG");
+  const bool is_limited = limit_bytes > 0 && (flag_path == nullptr || access(flag_path, F_OK) == 0);
+  if (is_limited && byte_count >= 16384 && written_bytes.fetch_add(byte_count) + byte_count > limit_bytes) {
     while (true) pause();
   }
   return syscall(SYS_pwrite64, descriptor, bytes, byte_count, offset);

@@ -10,6 +10,7 @@ from harness import TIMEOUT_S, wait_until
 from test_disk_limit import (
     DIM,
     IDS,
+    add_server_arguments,
     assign_rows,
     check_rows,
     configure_disks,
@@ -156,14 +157,37 @@ def test_pair_that_crashes_before_its_first_snapshots_loses_no_push(namespace_cl
     restart_and_check_rows(cluster)
 
 
-@pytest.mark.xfail(reason="no save runs ahead of the signal", raises=chainps.DataLossError)
-def test_sigkill_before_one_copy_is_written_loses_no_push(namespace_cluster, monkeypatch):
-    cluster = namespace_cluster
-    start_with_write_limit(cluster, monkeypatch, 0.05)
-    cluster.signal_nodes(signal.SIGTERM, *cluster.servers)
-    wait_for_snapshot_files(cluster, cluster.servers, 1)
+@pytest.mark.parametrize("is_staggered", [False, True])
+def test_sigkill_before_one_copy_is_written_loses_no_push(namespace_cluster, monkeypatch, is_staggered):
+    """Each server heads 70 MB, which do not fit in a grace period of 1 s. After the signal it can write 20 MB."""
+    cluster, ids = namespace_cluster, np.arange(204_000)
+    configure_nodes(cluster, "--checkpoint-interval=0", servers=3, ranges=12, thread_count=2, memory_limit="2GB")
+    add_server_arguments(cluster, "--grace-period=1")
+    cluster.start_nodes(*cluster.managers)
+    flag_path = cluster.directory / "write-limit"
+    with monkeypatch.context() as patch:
+        set_disk_delays(patch, sync_delay_ms=30)  # A server then measures less than 70 MB/s.
+        patch.setenv("CHAINPS_WRITE_LIMIT_BYTES", "20000000")
+        patch.setenv("CHAINPS_WRITE_LIMIT_FLAG", str(flag_path))
+        cluster.start_nodes(*cluster.servers)
+    cluster.wait_until_ready()
+    with chainps.connect(cluster.file) as client:
+        client.create_table("item", DIM)
+    assign_rows(cluster, ids)
+    for name in cluster.servers:
+        wait_until(lambda name=name: "has caught up" in cluster.read_log(name).rpartition("the background save")[2])
+    assign_rows(cluster, ids[:40], 2)
+    flag_path.touch()
+    if is_staggered:  # The synced epochs of the other two must continue their snapshots.
+        cluster.signal_nodes(signal.SIGTERM, cluster.servers[0])
+        cluster.wait_for_status(lambda status: {len(entry["members"]) for entry in status["ranges"]} == {2})
+    cluster.signal_nodes(signal.SIGTERM, *cluster.servers[is_staggered:])
+    for name in cluster.servers:
+        wait_until(lambda name=name: count_listed_snapshots(cluster.get_data_directory(name)) >= 4)
     cluster.kill_nodes(*cluster.servers)
-    restart_and_check_rows(cluster)
+    cluster.start_nodes(*cluster.servers)
+    check_rows(cluster, ids[:40], 2)
+    check_rows(cluster, ids[40::20])
 
 
 def test_another_program_cannot_take_the_space_of_the_save(namespace_cluster):

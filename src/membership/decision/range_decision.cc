@@ -57,6 +57,19 @@ class RangePlanner {
     return observations_.reports.contains({current_.id, current_.epoch, server, phase});
   }
 
+  /// Whether a range with `member_count` members defers the promotion that would end its repair.
+  ///
+  /// Invariant: the save of a former member counts while it is written. The end of the repair would discard it, and
+  /// servers that stop one after another would leave the whole model to the disks of the last. The joiner is complete,
+  /// so any further failure promotes it. An idle map ends the wait for a save that never finishes.
+  [[nodiscard]] bool awaits_save(size_t member_count) const {
+    const auto is_saving = [&](ServerId server) { return map_.find_server(server)->state == ServerState::kStopping; };
+    return member_count > 0 && member_count + 1 == map_.replica_count && map_.durability == Durability::kMemory &&
+           !observations_.is_map_idle &&
+           (std::ranges::any_of(current_.members, is_saving) ||
+            std::ranges::any_of(current_.former_members, is_saving, &FormerMember::server));
+  }
+
   /// Returns the available participants, with every complete replica as a member.
   [[nodiscard]] RangeConfig select_survivors() const {
     RangeConfig next = current_;
@@ -65,7 +78,8 @@ class RangePlanner {
     std::erase_if(next.members, [&](ServerId member) { return !map_.is_available(member); });
     for (const ServerId joiner : current_.joiners) {
       if (!map_.is_available(joiner) || has_reported(joiner, ReplicaPhase::kOutOfMemory)) continue;
-      (has_reported(joiner, ReplicaPhase::kCaughtUp) ? next.members : next.joiners).push_back(joiner);
+      const bool is_promoted = has_reported(joiner, ReplicaPhase::kCaughtUp) && !awaits_save(next.members.size());
+      (is_promoted ? next.members : next.joiners).push_back(joiner);
     }
     if (const auto& rebuild = current_.rebuild;
         rebuild && map_.is_available(rebuild->target) && has_reported(rebuild->target, ReplicaPhase::kCaughtUp) &&

@@ -47,6 +47,17 @@ void begin_early_save(SimulatedServer& server) {
   for (ServerNode& node : server.nodes) node.advance_early_save(kSnapshotRankCount);
 }
 
+void begin_background_save(SimulatedServer& server) {
+  if (!server.is_running()) return;
+  write_trace("background save of {}", server.info.name);
+  for (ServerNode& node : server.nodes) {
+    for (const RangeConfig& range : node.get_map().ranges) {
+      Replica* replica = node.get_replicas().find_replica(range.id);
+      if (replica != nullptr && is_first_writer(range, server.info.id)) replica->start_background_snapshot();
+    }
+  }
+}
+
 void begin_server_stop(Simulation& simulation, SimulatedServer& server, const Task& on_exit,
                        uint32_t power_loss_percent) {
   if (!server.is_alive() || server.is_stopping()) return;

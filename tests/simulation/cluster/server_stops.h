@@ -6,6 +6,8 @@ namespace chainps::simulation {
 
 /// Makes `server` write its save while it serves, as a process does near the end of its grace period.
 void begin_early_save(SimulatedServer& server);
+/// Starts the snapshots of a BackgroundSave for all first copies of `server`.
+void begin_background_save(SimulatedServer& server);
 
 /// Makes `server` stop as a process does after its drain: the threads stop serving one by one and save their data, and
 /// the process exits once it has written its stop marker. Does nothing if it is stopping already. At each step of

@@ -18,12 +18,16 @@ void stop_and_restart_server(FaultContext& context, SimulatedServer& server) {
 
 void stop_server(FaultContext& context) { stop_and_restart_server(context, context.draw_server()); }
 
+void begin_early_or_background_save(SimulatedServer& server) {
+  to_underlying(server.info.id) % 4 < 2 ? begin_early_save(server) : begin_background_save(server);
+}
+
 /// Other faults strike while the server serves, drains and writes its save.
 void stop_server_after_early_save(FaultContext& context) {
   SimulatedServer& server = context.draw_server();
   if (context.random.draw_boolean(30))
     request_server_action(context.simulation, ServerAction::kDrainForRestart, server);
-  begin_early_save(server);
+  begin_early_or_background_save(server);
   context.schedule_undo([&context, &server] { stop_and_restart_server(context, server); });
 }
 
@@ -37,7 +41,7 @@ void stop_all_servers(FaultContext& context) {
     context.schedule_undo([&context, index] { context.cluster.restart_manager(index); });
   }
   if (random.draw_boolean(30)) {
-    for (SimulatedServer* server : context.cluster.list_live_servers()) begin_early_save(*server);
+    for (SimulatedServer* server : context.cluster.list_live_servers()) begin_early_or_background_save(*server);
   }
   const Duration max_delay = random.draw_choice<Duration>({1ms, 20ms, 300ms});
   for (SimulatedServer* server : context.cluster.list_live_servers()) {

@@ -92,5 +92,72 @@ TEST(InterruptedSave, TheLogsOfAPairCompleteTheSnapshotsOfTheFirstServerToStop) 
   });
 }
 
+TEST(InterruptedSave, ServersThatStopInTurnNeedToSaveOnlyTheRangesThatTheyHeaded) {
+  run_scenario(
+      {.cluster = {.server_count = 5, .range_count = 20}},
+      [](Scenario& scenario) {
+        const std::vector<SimulatedServer*> servers = scenario.cluster.list_live_servers();
+        const ClusterMap map = scenario.cluster.get_map();
+        const auto hang_disks_with_first_copies = [&] {
+          for (SimulatedServer* server : servers) server->data_disk.is_hung = has_saved_first_copies(*server, map);
+          return std::ranges::all_of(servers, [](const SimulatedServer* server) { return server->data_disk.is_hung; });
+        };
+        for (SimulatedServer* server : servers) {
+          server->data_disk.added_latency = 600ms;
+          begin_server_stop(scenario, *server);
+          scenario.scheduler.run_until(hang_disks_with_first_copies, 1500ms);  // The copies of a repair end meanwhile.
+        }
+        scenario.wait_until("the first copies", hang_disks_with_first_copies);
+        for (SimulatedServer* server : servers) {
+          server->crash();
+          server->data_disk.end_faults();
+        }
+        restore_power(scenario.cluster);
+        scenario.wait_for_repair();
+        scenario.expect_progress();
+      },
+      /*seed_count=*/2);
+}
+
+TEST(InterruptedSave, ASaveThatNeverEndsDelaysARepairOnlyUntilTheMapIsIdle) {
+  run_scenario(
+      {.cluster = {.server_count = 4, .range_count = 4}},
+      [](Scenario& scenario) {
+        SimulatedServer& server = scenario.get_member(kHead);
+        server.data_disk.is_hung = true;
+        begin_server_stop(scenario, server);
+        scenario.wait_for_eviction(server);
+        scenario.wait_until("the repair", [&] { return scenario.get_range().former_members.empty(); });
+        EXPECT_FALSE(server.has_stopped);
+        server.data_disk.end_faults();
+      },
+      /*seed_count=*/2);
+}
+
+TEST(InterruptedSave, ASyncedEpochContinuesABackgroundSnapshot) {
+  run_scenario(kOneHeadPerServerOptions, [](Scenario& scenario) {
+    SimulatedServer& head = scenario.get_member(kHead);
+    const auto list_snapshot_paths = [&] {
+      std::vector<std::string> paths;
+      for (const auto& [path, file] : head.data_disk.files) {
+        if (path.ends_with(fmt::format("{:016x}.snapshot", scenario.get_range().arc.last))) paths.push_back(path);
+      }
+      return paths;
+    };
+    begin_background_save(head);
+    scenario.train_for(50ms);
+    const std::vector<std::string> background_paths = list_snapshot_paths();
+    EXPECT_EQ(background_paths.size(), 1);
+    scenario.get_member(kTail).crash();
+    scenario.wait_until("the synced epoch", [&] { return scenario.get_range().is_synced(); });
+    scenario.train_for(200ms);
+    EXPECT_EQ(list_snapshot_paths(), background_paths);
+    scenario.crash_members();
+    restore_power(scenario.cluster);
+    scenario.wait_for_repair();
+    scenario.expect_progress();
+  });
+}
+
 }  // namespace
 }  // namespace chainps::simulation
