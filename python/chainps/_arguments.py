@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from chainps import _native
 from chainps.errors import ArgumentTypeError, InvalidArgumentError
 
 Value = TypeVar("Value")
@@ -135,6 +136,17 @@ def convert_output(parameter: str, output: Any, expected_shape: tuple[int, ...])
 def decode_values(values: NDArray[Any]) -> NDArray[np.float32]:
     """Returns the result of `convert_gradients` as float32."""
     return (values.astype(np.uint32) << np.uint32(16)).view(np.float32) if values.dtype == np.uint16 else values
+
+
+def split_rows(
+    table: _native.Table, ids: NDArray[np.uint64], values: NDArray[np.float32]
+) -> tuple[NDArray[np.uint64], NDArray[np.float32]]:
+    """Empty `ids` select a whole tensor, whose last block may end with padding."""
+    if ids.size > 0:
+        return ids.ravel(), values.reshape(ids.size, values.size // ids.size)
+    dim = table.get_spec().dim
+    rows = np.pad(values.ravel(), (0, -values.size % dim)).reshape(-1, dim)
+    return np.arange(len(rows), dtype=np.uint64), rows
 
 
 def _refuse_bool(parameter: str, value: object, description: str) -> None:

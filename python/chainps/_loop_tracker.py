@@ -28,16 +28,6 @@ def track_calling_loop() -> Callable[[], bool] | None:
     return functools.partial(_is_frame_at_offsets, threading.get_ident(), id(frame), frame.f_code, offsets)
 
 
-def is_called_by_for_statement() -> bool:
-    """Call it in `__iter__`. Returns whether a `for` statement outside a generator takes the iterator."""
-    frame = sys._getframe(1).f_back
-    if frame is None or frame.f_code.co_flags & (inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR):
-        return False
-    names = (dis.opname[opcode] for opcode in frame.f_code.co_code[frame.f_lasti :: 2])
-    # A generator expression has the first of these too, but runs its loop in another frame.
-    return next(names) == "GET_ITER" and next(name for name in names if name != "EXTENDED_ARG") == "FOR_ITER"
-
-
 @functools.lru_cache(maxsize=64)
 def _find_loop_offsets(code: CodeType, offset: int) -> frozenset[int]:
     """Returns the bytecode offsets of the loop whose header is at `offset`, if there is one that could train."""

@@ -5,10 +5,11 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from chainps import _native
-from chainps._arguments import convert_timeout, decode_values
-from chainps.errors import ConflictError, Error, ResourceExhaustedError, TimeoutError
+from chainps._arguments import convert_timeout, decode_values, split_rows
+from chainps.errors import ConflictError, Error, InvalidArgumentError, ResourceExhaustedError, TimeoutError
 
 # A job has its own steps, which are unrelated to the client's. The nth push of a batch has the job step
 # `base_step + n * STEPS_PER_PUSH`, and the writes to parameters after it have the following ones. Whether a write
@@ -19,7 +20,6 @@ STEPS_PER_BATCH = 1_000_000 * STEPS_PER_PUSH
 
 class _SentPush(NamedTuple):
     job_step: int
-    table_ids: set[int]  # Of the parts that were sent.
     applied_table_ids: set[int]  # Of the parts that were removed.
     progress_part: "_native.Push"
     receipt: _native.PushReceipt  # Has the step that the client has given to the push, once it is submitted.
@@ -73,14 +73,12 @@ class ProgressRecorder:
         self._client.flush(convert_timeout(timeout))
         return None if self._is_acknowledged(sent) else sent
 
-    def record_push(
-        self, job_step: int, table_ids: set[int], applied_table_ids: set[int], receipt: _native.PushReceipt
-    ) -> "_native.Push":
+    def record_push(self, job_step: int, applied_table_ids: set[int], receipt: _native.PushReceipt) -> "_native.Push":
         """Returns the part that stores `job_step`."""
         if self._last_push is not None and self._is_acknowledged(self._last_push):
             self._acknowledged_push = self._last_push
         progress_part = self._make_assignment(job_step, self.load_job_step)
-        self._last_push = _SentPush(job_step, table_ids, applied_table_ids, progress_part, receipt)
+        self._last_push = _SentPush(job_step, applied_table_ids, progress_part, receipt)
         return progress_part
 
     def send_without_step(self, send: Callable[[], None]) -> None:
@@ -118,7 +116,7 @@ class PushWindow:
     offset: int = 0  # Of the last push or write.
     _previous_offset: int = 0
     _is_new_push: bool = False  # Whether the last admitted push has advanced `offset`.
-    _table_ids: set[int] = dataclasses.field(default_factory=set)  # Of the last admitted push.
+    _row_ids: dict[int, NDArray[np.uint64]] = dataclasses.field(default_factory=dict)  # Of that push, by table id.
     _invalid_offset: int | None = None  # Of the last admitted push, if its values were refused.
 
     @property
@@ -164,10 +162,12 @@ class PushWindow:
         if not is_finite and is_write:
             return True  # The client refuses it, and it would shift no later push.
         failed_push = self.recorder.await_last_push(timeout)
-        is_replacement = self._invalid_offset == self.offset and self._table_ids == table_ids
-        # A retry keeps its job step, because a restarted process may need no retry.
-        is_retry = is_replacement or (failed_push is not None and self._is_retry(failed_push, pushes))
-        previous_offset = self._previous_offset if is_retry else self.offset
+        has_failed = self._invalid_offset == self.offset or (
+            failed_push is not None and failed_push.job_step == self.base_step + self.offset
+        )
+        # A replacement keeps the job step, because a restarted process may need none.
+        previous_offset = self._previous_offset if has_failed and self._has_same_rows(pushes) else self.offset
+        row_ids = {push[0].get_id(): push[1].copy() for push in pushes}
         offset = _get_next_offset(previous_offset, is_write)
         parts = self._select_unapplied_parts(pushes, offset)
         is_applied = offset <= self.applied_offset and not parts
@@ -177,16 +177,31 @@ class PushWindow:
                     f"step must exceed last_step for a push that job {self.job_name!r} has not applied, got {step}; "
                     "omit step inside a job"
                 )
-            sent_ids = _list_table_ids(parts)
-            job_step = self.base_step + offset
-            pushes[:] = [*parts, self.recorder.record_push(job_step, sent_ids, table_ids - sent_ids, receipt)]
+            applied_ids = table_ids - _list_table_ids(parts)
+            pushes[:] = [*parts, self.recorder.record_push(self.base_step + offset, applied_ids, receipt)]
         # The offset advances last, and without a call, so an interrupted push is either recorded or has no offset.
         self._previous_offset, self.offset, self._is_new_push = previous_offset, offset, True
-        self._table_ids, self._invalid_offset = table_ids, None if is_finite else offset
+        self._row_ids, self._invalid_offset = row_ids, None if is_finite else offset
         return not is_finite or not is_applied  # The client refuses NaN, also in a repeated batch.
 
+    def check_skipped_gradients(self, pushes: list["_native.Push"]) -> None:
+        """Refuses them as the servers would, so that the program makes the same later pushes as the first time."""
+        if self.applied_offset >= STEPS_PER_BATCH:
+            return  # All of those are skipped.
+        for table, ids, values, setting in pushes:
+            spec = table.get_spec()
+            if (limit := spec.optimizer.max_gradient_norm) > 0 and not isinstance(setting, _native.WriteKind):
+                ids, rows = split_rows(table, ids, decode_values(values))
+                distinct_ids, indices = _native.find_distinct_ids(ids.view(np.int64))
+                sums = _native.sum_rows_by_index(rows, indices, len(distinct_ids))
+                if (norm := np.float32(np.linalg.norm(sums.astype(np.float64), axis=1).max(initial=0))) > limit:
+                    self.mark_invalid_push()
+                    raise InvalidArgumentError(
+                        f"table {spec.name!r}: a gradient has norm {norm}, but max_gradient_norm is {limit}"
+                    )
+
     def mark_invalid_push(self) -> None:
-        """Lets a replacement with the same tables take the job step of the last push, whose values were refused.
+        """Lets a replacement for the same rows take the job step of the last push, whose values were refused.
 
         Invariant: no other push takes it. A repeated batch may see no refusal, and would then number that push anew.
         """
@@ -198,9 +213,11 @@ class PushWindow:
         if self._is_new_push:
             self.offset = self._previous_offset
 
-    def _is_retry(self, failed_push: _SentPush, pushes: list["_native.Push"]) -> bool:
-        has_equal_tables = failed_push.table_ids == _list_table_ids(self._select_unapplied_parts(pushes, self.offset))
-        return has_equal_tables and failed_push.job_step == self.base_step + self.offset
+    def _has_same_rows(self, pushes: list["_native.Push"]) -> bool:
+        """Compares with the last admitted push. A replacement may omit its invalid rows, but has no others."""
+        return self._row_ids.keys() == _list_table_ids(pushes) and all(
+            np.isin(push[1], self._row_ids[push[0].get_id()]).all() for push in pushes
+        )
 
     def _select_unapplied_parts(self, pushes: list["_native.Push"], offset: int) -> list["_native.Push"]:
         if not (offsets := self.applied_offsets).by_table:

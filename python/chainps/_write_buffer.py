@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainps import _native
+from chainps._arguments import split_rows
 from chainps._native import WriteKind
 from chainps.client import Client
 from chainps.errors import InvalidArgumentError, UnsupportedOperationError
@@ -55,7 +56,7 @@ class _OverlaySession:
                     f"out of table {table.get_spec().name!r} must have dtype float32 after a write to that table in "
                     "one run_once(), got bfloat16"
                 )
-            ids, rows = _split_rows(table, ids, output)
+            ids, rows = split_rows(table, ids, output)
             for indices, values, kind in self._find_writes(table, ids):
                 if kind == WriteKind.TRANSFORM:
                     scales, offsets = np.split(values, 2, axis=1)
@@ -125,7 +126,7 @@ class _BufferingSession(_OverlaySession):
         spec, kind = table.get_spec(), setting if isinstance(setting, WriteKind) else default_kind
         if values.size == 0 and (kind != WriteKind.DELETE or ids.size == 0):
             return
-        ids, values = _split_rows(table, ids, values)
+        ids, values = split_rows(table, ids, values)
         if not np.isfinite(values).all():
             raise InvalidArgumentError(f"values of {spec.name!r} must be finite, got {values[~np.isfinite(values)][0]}")
         if spec.tensor_shape and int(ids.max()) * spec.dim >= math.prod(spec.tensor_shape):
@@ -146,12 +147,3 @@ class _BufferingSession(_OverlaySession):
             )
         ids, indices = np.unique(ids[::-1], return_index=True)  # Of duplicate ids, the last is used.
         self._writes.append(BufferedWrite(table, ids, values[::-1][indices], kind))
-
-
-def _split_rows(table: _native.Table, ids: NDArray[np.uint64], values: Rows) -> tuple[NDArray[np.uint64], Rows]:
-    """Empty `ids` select a whole tensor, whose last block may end with padding."""
-    if ids.size > 0:
-        return ids.ravel(), values.reshape(ids.size, values.size // ids.size)
-    dim = table.get_spec().dim
-    rows = np.pad(values.ravel(), (0, -values.size % dim)).reshape(-1, dim)
-    return np.arange(len(rows), dtype=np.uint64), rows

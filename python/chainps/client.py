@@ -171,6 +171,7 @@ class Client:
         # A job sets it. It receives this client and the parts of a push, and may refuse them.
         self._check_push_outside_batch: Callable[[Client, list[_native.Push]], None] | None = None
         self._get_shard_holder: Callable[[], ShardHolder | None] = lambda: None  # Of the last iteration over a queue.
+        self._unused_queue_name: str | None = None  # Set if that has finished its batches without a pull or push.
         self._rollback_handlers: list[
             Callable[[], None]
         ] = []  # Each discards what it has derived from the undone rows.
@@ -327,7 +328,7 @@ class Client:
     def push_async(self, updates: Updates, step: int | None = None, *, lr: LearningRates = None) -> Future[None]:
         """Like `push`. The arrays may be modified as soon as it returns. Pushes are applied in step order."""
         pushes = _make_pushes(updates, "gradients", lr)
-        if not (receipt := self._admit_push(pushes, step, None)):
+        if not (receipt := self._admit_push(pushes, step, None, is_async=True)):
             return Future(self._native.pull_async([]), None, self)  # Completes at once.
         return self._run_push(
             receipt, lambda: Future(self._native.push_async(pushes, convert_step(step), receipt), None, self)
@@ -603,6 +604,7 @@ class Client:
         *,
         is_write: bool = False,
         is_assignment: bool = False,
+        is_async: bool = False,
     ) -> _native.PushReceipt | None:
         """Returns None for a push that a `chainps.torch.Job` has applied already. A job adds its progress."""
         self._last_step_error = None
@@ -610,6 +612,8 @@ class Client:
         window, receipt = self._get_push_window(), _native.PushReceipt()
         if window is not self._push_window and not is_write and not is_assignment:
             _refuse_push_beside_open_batch(self._push_window)
+        if window is None and self._unused_queue_name is not None and not is_write and not is_assignment:
+            self._check_push_after_queue(pushes)
         if window is None and step is None and not is_write and self._check_push_outside_batch:
             self._check_push_outside_batch(self, pushes)
         if window is None and step is None and not is_assignment and not self._is_auxiliary:
@@ -619,10 +623,21 @@ class Client:
                 self._run_push(
                     receipt, lambda: self._native.push([], convert_step(step), convert_timeout(timeout), receipt)
                 )
+            elif not (is_write or is_assignment or is_async or self.max_pending_steps):  # Those raise in a later call.
+                window.check_skipped_gradients(pushes)
             return None
         if not is_write:
             self._interrupted_edits.clear()
         return receipt
+
+    def _check_push_after_queue(self, pushes: list["_native.Push"]) -> None:
+        if pushes:
+            raise UnsupportedOperationError(
+                f"all batches of queue {self._unused_queue_name!r} were taken without a pull or push, as by list(), so "
+                "they count as trained, and a crash would lose those that remain; refill the queue, and push inside "
+                "its loop. If this push belongs to none of them, call client.push({}) first"
+            )
+        self._unused_queue_name = None
 
     def _mark_repeating_thread(self) -> None:
         _repeating_thread.get_client, _repeating_thread.pid = weakref.ref(self), os.getpid()

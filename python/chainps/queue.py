@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any, Generic, Literal, NoReturn, TypeAlias
 
 from chainps import _native
 from chainps._arguments import Value, check_type, convert_float
-from chainps._loop_tracker import is_called_by_for_statement, track_calling_loop
+from chainps._loop_tracker import track_calling_loop
 from chainps._push_window import PushWindow
 from chainps._rollback import RollbackFollower, call_through_rollbacks
 from chainps._shard_cursor import ShardCursor, decode_shard_name
@@ -26,6 +26,7 @@ from chainps.errors import (
     RolledBackError,
     UnsupportedOperationError,
 )
+from chainps.table import pull_counts
 
 if TYPE_CHECKING:
     from chainps.client import Client
@@ -147,7 +148,7 @@ class Queue:
 
         Raises:
             ConflictError: The queue is sealed, and only failed shards remain.
-            UnsupportedOperationError: From the first push, if the iterator may have been read ahead.
+            UnsupportedOperationError: From the first push, unless it is in the first batch.
         """
         check_type("read_shard", read_shard, Callable, "a function of a shard's name and start_index")
         check_type("prefetch", prefetch, Callable | None, "a function of a batch")
@@ -166,16 +167,15 @@ class Queue:
 class _ReadAheadGuard:
     """Invariant: the first push of an iteration belongs to the current batch.
 
-    A wrapper that reads ahead takes several batches before the first push. So does a program that skips its first
-    batch. They differ only if a `for` statement has the iterator itself, whose body then has received each batch.
+    A wrapper that reads ahead, or a loop that keeps each batch for a later iteration, takes several batches before
+    the first push. A loop that skips its first batch makes the same calls, and must therefore push nothing explicitly.
     """
 
-    has_no_wrapper: bool = False
     has_pushed: bool = False
     passed_batch_count: int = 0  # Before the first push, without repeats, which a program may skip.
 
     def may_have_read_ahead(self) -> bool:
-        return not self.has_pushed and not self.has_no_wrapper and self.passed_batch_count > 0
+        return not self.has_pushed and self.passed_batch_count > 0
 
 
 class QueueBatches(Generic[Value]):
@@ -196,11 +196,9 @@ class QueueBatches(Generic[Value]):
     ) -> None:
         self.shard_name, self.batch_index, self.is_repeat = "", 0, False
         # The generator has no reference to this object, so that `break` finalizes both at once.
-        self._guard = _ReadAheadGuard()
-        self._batches = _generate_batches(queue, read_shard, prefetch, self._guard)
+        self._batches = _generate_batches(queue, read_shard, prefetch)
 
     def __iter__(self) -> "QueueBatches[Value]":
-        self._guard.has_no_wrapper = is_called_by_for_statement()
         return self
 
     def __next__(self) -> Value:
@@ -223,7 +221,7 @@ class ShardHolder:
                 "loop or thread its own client"
             )
         client._release_shards()
-        client._push_window = client._unfinished_window = None
+        client._push_window = client._unfinished_window = client._unused_queue_name = None
         client._get_shard_holder = weakref.ref(self)
         self._client = client
         self._is_released = False
@@ -264,16 +262,19 @@ def _generate_batches(
     queue: Queue,
     read_shard: Callable[[str, int], Iterable[Any]],
     prefetch: Callable[[Any], object] | None,
-    guard: _ReadAheadGuard,
 ) -> Generator[tuple[Any, str, int, bool], None, None]:
-    holder = ShardHolder(queue.client)
+    holder, guard = ShardHolder(queue.client), _ReadAheadGuard()
     try:
         queue.client._finish_setups()
+        pull_count = pull_counts.total()
         while True:
             holder.follower.begin_batch()
             cursor = None
             try:
                 if (lease := _acquire_shard(queue, holder)) is None:
+                    # An evaluation pushes nothing either, but it pulls.
+                    if guard.may_have_read_ahead() and pull_counts.total() == pull_count:
+                        queue.client._unused_queue_name = queue.name
                     return
                 cursor = ShardCursor(queue.client._native, lease, lease.get_start_index(), read_shard, prefetch)
                 holder.cursors = [cursor]

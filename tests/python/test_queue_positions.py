@@ -80,7 +80,7 @@ def test_retry_after_an_interrupt_at_any_call_keeps_the_next_push(client, name, 
 
 @pytest.mark.parametrize("seed", range(4))
 def test_generated_loops_apply_each_acknowledged_push_once(client, name, seed):
-    """A batch makes the same calls each time. Refused pushes go to tables of their own, so none looks replaced."""
+    """A batch makes the same calls each time. Each push has its own table, so that it is counted separately."""
     push_count, shard_count, faults = 3, 10, random.Random(seed)
     tables = [client.create_table(f"{name}-{index}", 1, chainps.SGD(1, max_gradient_norm=9)) for index in range(3)]
     queue, expected = create_queue(client, name, shard_count, max_attempt_count=1000), collections.Counter()
@@ -148,37 +148,92 @@ def test_reading_ahead_is_refused_each_time_and_loses_no_batch(client, name, tab
     assert read_counts(table, 4)[0] == [1] * 4 * BATCH_COUNT
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="it makes the calls of a loop that skips or only evaluates batches")
-@pytest.mark.parametrize("keeps_all", [False, True])
-def test_batches_that_a_program_keeps_for_later_survive_its_failure(client, name, table, keeps_all):
-    queue, kept_batches = create_queue(client, name, 1), []
+def train_one_iteration_late(queue, table, first_kept_batch):
+    """Leaves the loop, as a crash would, while it keeps a batch."""
+    kept_batches = []
+    for batch in queue.iterate_batches(read_shard):
+        kept_batches.append(batch)
+        if batch != first_kept_batch:
+            count_batch(table, kept_batches.pop(0))
+        if batch > first_kept_batch:
+            break
+
+
+@pytest.mark.parametrize(
+    "first_kept_batch",
+    [0, pytest.param(1, marks=pytest.mark.xfail(raises=AssertionError, reason="a loop may skip any later batch"))],
+)
+def test_batches_that_a_program_keeps_for_later_survive_its_failure(client, name, table, first_kept_batch):
+    queue = create_queue(client, name, 1)
     with contextlib.suppress(chainps.UnsupportedOperationError):
-        for batch in queue.iterate_batches(read_shard):
-            kept_batches.append(batch)
-            if batch > 0 and not keeps_all:
-                count_batch(table, kept_batches.pop(0))
-                break
+        train_one_iteration_late(queue, table, first_kept_batch)
     for batch in queue.iterate_batches(read_shard):
         count_batch(table, batch)
     assert read_counts(table, 1)[0] == [1] * BATCH_COUNT
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the next push to the same tables looks like a replacement")
-def test_push_after_a_refused_one_to_the_same_table_is_applied_once(client, name):
-    table = client.create_table(name, 2, chainps.SGD(1, max_gradient_norm=10))
+def test_training_on_a_list_of_all_batches_is_refused(client, name, table):
+    for batch in list(create_queue(client, name, 1).iterate_batches(read_shard)):
+        with pytest.raises(chainps.UnsupportedOperationError, match=r"as by list\(\)"):
+            count_batch(table, batch)
+    client.push({})
+    count_batch(table, 0)
+    for batch in create_queue(client, f"{name}-evaluation", 1).iterate_batches(read_shard):
+        table.pull([batch])
+    count_batch(table, 1)
+    assert read_counts(table, 1)[0] == [1, 1, 0, 0]
+
+
+REFUSED, ACCEPTED = [[0, -60], [0, -60]], [[0, 0], [0, 0]]  # Only the sum exceeds max_gradient_norm.
+
+
+@pytest.mark.parametrize(
+    ("row_id", "first_gradients", "repeated_gradients"),
+    [
+        (0, REFUSED, REFUSED),
+        (1, REFUSED, REFUSED),
+        (1, REFUSED, ACCEPTED),
+        (1, ACCEPTED, REFUSED),
+        (1, np.full((2, 2), np.nan), ACCEPTED),
+        pytest.param(
+            0, REFUSED, ACCEPTED, marks=pytest.mark.xfail(raises=AssertionError, reason="it looks like a replacement")
+        ),
+    ],
+)
+def test_push_after_a_refused_one_to_the_same_table_is_applied_once(
+    client, name, row_id, first_gradients, repeated_gradients
+):
+    table = client.create_table(name, 2, chainps.SGD(1, max_gradient_norm=100))
     queue = create_queue(client, name, 1)
-    for _ in range(2):
+    for gradients in (first_gradients, repeated_gradients):
         for batch in queue.iterate_batches(read_shard):
             with contextlib.suppress(chainps.InvalidArgumentError):
-                table.push([batch], [[0, 100]])
+                table.push([row_id] * 2, gradients)
             count_batch(table, batch)
             break
-    assert read_counts(table, 1)[0] == [1, 0, 0, 0]
+    assert read_counts(table, 1) == [[1, 0, 0, 0], [0] * 4]
+
+
+@pytest.mark.parametrize("repeated_gradient", [-100, -1])
+def test_replacement_that_omits_the_refused_row_is_applied_once(client, name, repeated_gradient):
+    table, queue = client.create_table(name, 2, chainps.SGD(1, max_gradient_norm=10)), create_queue(client, name, 1)
+    for is_repeat, gradient in enumerate([-100, repeated_gradient]):
+        for _ in queue.iterate_batches(read_shard):
+            try:
+                table.push([0, 1], [[-1, 0], [gradient, 0]])
+            except chainps.InvalidArgumentError:
+                count_batch(table, 0)
+            if is_repeat:
+                count_batch(table, 2)
+            break
+    assert read_counts(table, 1)[0] == [1, 0, 1, 0]
 
 
 def test_loops_may_skip_batches_or_push_nothing(client, name, table):
     for batch in create_queue(client, name, 1).iterate_batches(read_shard):
-        if batch >= 2:
+        if batch == 0:
+            client.push({})
+        elif batch >= 2:
             count_batch(table, batch)
     for index, batch in enumerate(create_queue(client, f"{name}-wrapped", 1).iterate_batches(read_shard)):
         if index == 0:
