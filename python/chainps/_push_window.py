@@ -114,6 +114,7 @@ class PushWindow:
     check_push: Callable[[set[int]], None]  # Receives the ids of a push's tables, and may refuse it.
     has_applied_load: bool  # Whether an earlier process has loaded a state in this batch, or in a later one.
     offset: int = 0  # Of the last push or write.
+    trained_offset: int = 0  # The local layers already have the backward passes that precede this offset.
     _previous_offset: int = 0
     _is_new_push: bool = False  # Whether the last admitted push has advanced `offset`.
     _row_ids: dict[int, NDArray[np.uint64]] = dataclasses.field(default_factory=dict)  # Of that push, by table id.

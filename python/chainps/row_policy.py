@@ -29,6 +29,9 @@ class RowPolicy:
         skips = native.on_memory_limit == _native.MemoryLimitAction.SKIP
         return cls(native.ttl_s, native.max_row_count, native.min_push_count, "skip" if skips else "fail")
 
+    def _can_remove_rows(self) -> bool:
+        return self.ttl_s is not None or self.max_row_count is not None
+
     def _to_native(self) -> _native.RowPolicy:
         if self.on_memory_limit not in ("fail", "skip"):
             raise InvalidArgumentError(f"on_memory_limit must be 'fail' or 'skip', got {self.on_memory_limit!r:.80}")

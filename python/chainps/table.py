@@ -16,7 +16,7 @@ from chainps._arguments import (
     convert_timeout,
     convert_values,
 )
-from chainps.errors import ArgumentTypeError, InvalidArgumentError
+from chainps.errors import ArgumentTypeError, InvalidArgumentError, UnsupportedOperationError
 from chainps.future import Future
 from chainps.optimizers import Optimizer, describe_optimizer, shorten_float
 from chainps.row_policy import RowPolicy
@@ -60,6 +60,7 @@ class Table:
         self.lr = shorten_float(spec.optimizer.learning_rate)
         self._declared_lr = self.lr  # For a module, the rate in its program, which alter_table() may have replaced.
         self.shape = tuple(spec.tensor_shape) or None  # None for a sparse table.
+        self._removal_error: str | None = None  # Why the module that has this handle refuses deletions.
 
     def __repr__(self) -> str:
         size = f"shape={self.shape}" if self.shape else f"dim={self.dim}"
@@ -161,6 +162,8 @@ class Table:
     def _make_deletion(self, ids: ArrayLike) -> "_native.Push":
         if self.shape is not None:
             raise InvalidArgumentError(f"{self.name!r} is a dense tensor, which has no rows to delete")
+        if self._removal_error is not None:
+            raise UnsupportedOperationError(self._removal_error)
         id_array, _ = self._select_rows(ids)
         return self._native, id_array, np.empty((id_array.size, 0), np.float32), _native.WriteKind.DELETE
 

@@ -110,6 +110,42 @@ def test_a_restart_takes_the_shards_of_a_superseded_process_at_once(cluster, nam
     assert model.tower.weight.flatten().tolist() == read_counts(cluster, name, BATCH_COUNT) == [1] * BATCH_COUNT
 
 
+@pytest.mark.parametrize("has_crash", [False, True])
+@pytest.mark.parametrize("step_count", [0, 1, 2])
+def test_local_layers_train_once_on_the_batch_of_a_break_in_a_queue(cluster, name, step_count, has_crash):
+    """Each batch has two steps. Two epochs leave the second batch, the first of them after `step_count` steps."""
+    for is_restart in (False, True):
+        with open_attempt(cluster, name) as client:
+            model, optimizers, job = start_job(client, name)
+            for epoch in range(job.epoch, 3):
+                for batch in job.iterate_batches(create_queue(client, name), read_shard, epoch=epoch):
+                    crash_if(has_crash and epoch == 2 and not is_restart)
+                    is_last = batch == 1 and epoch < 2
+                    for _ in range((step_count, 0)[epoch] if is_last else 2):
+                        train_batch(model, optimizers, batch)
+                    if is_last:
+                        break
+    assert model.tower.weight.flatten().tolist() == read_counts(cluster, name, BATCH_COUNT) == [2] * BATCH_COUNT
+
+
+def train_epochs_of_two_iterations(anonymous_client, rank, name):
+    with connect_rank(anonymous_client, rank, name) as client:
+        model = AccumulatingModel(client, name)
+        weight, model.tower = model.tower.weight, DistributedDataParallel(model.tower)
+        optimizers, job = [Optimizer(model), torch.optim.SGD([weight], 1)], resume(client, {"model": model})
+        for epoch in range(3):
+            for iteration, batch in enumerate(job.iterate_batches(create_queue(client, name), read_shard, epoch=epoch)):
+                train_batch(model, optimizers, batch, 2)
+                if iteration == 1 and epoch < 2:
+                    break
+        return weight.flatten().tolist()
+
+
+def test_ranks_train_once_on_the_batches_of_a_break_in_a_queue(run_ranks, cluster, name):
+    assert run_ranks(train_epochs_of_two_iterations, name) == [[1] * BATCH_COUNT] * 2
+    assert read_counts(cluster, name, BATCH_COUNT) == [1] * BATCH_COUNT
+
+
 def test_a_loader_resumes_across_epochs_and_run_once(cluster, name):
     for crash_position in [(0, 9), (1, 0), (1, 6), None]:
         with open_attempt(cluster, name) as client:

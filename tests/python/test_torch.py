@@ -226,10 +226,23 @@ def test_collection_pulls_in_one_call(client, name, embedding, monkeypatch):
     assert client.pull_async.call_count == 2
 
 
+def wait_for_pulls(client):
+    client._native.sync(None)  # Client.sync() would also discard the prefetches.
+
+
+def test_sync_discards_a_prefetch(cluster, client, embedding):
+    embedding.prefetch([1])
+    wait_for_pulls(client)
+    with cluster.connect() as other_client:
+        other_client.get_table(embedding.table.name).assign([1], torch.ones(1, DIM))
+    client.sync()
+    assert embedding([1]).all()
+
+
 def test_prefetch_serves_one_forward_pass_with_equal_ids(client, embedding):
     ids = torch.tensor([1, 2])
     embedding.prefetch(ids)
-    client.sync()
+    wait_for_pulls(client)
     embedding.table.assign(ALL_IDS, torch.ones(ID_COUNT, DIM))
     ids += 1
     assert embedding(ids).all()
@@ -241,14 +254,14 @@ def test_collection_keeps_a_prefetch_through_a_pass_that_was_not_prefetched(clie
     collection = EmbeddingCollection({"item": embedding})
     collection.prefetch({"item": [2]})
     collection({"item": [1]})
-    client.sync()
+    wait_for_pulls(client)
     embedding.table.assign(ALL_IDS, torch.ones(ID_COUNT, DIM))
     assert not collection({"item": [2]})["item"].any()
 
 
 def test_unused_prefetch_expires(client, embedding):
     prefetch({embedding: [1]})
-    client.sync()
+    wait_for_pulls(client)
     embedding.table.assign(ALL_IDS, torch.ones(ID_COUNT, DIM))
     for _ in range(8):
         embedding([2])

@@ -1168,6 +1168,31 @@ def test_overflow_before_common_clipping_with_a_wrapper_keeps_local_layers_finit
     assert all(run_ranks(clip_overflow, name, True))
 
 
+def overflow_on_one_rank(client, rank, name, key, is_wrapped):
+    model = nn.Sequential(build_counters(client, name, 2), nn.Linear(1, 1))
+    nn.init.zeros_((tower := model[1]).bias)
+    forward = DistributedDataParallel(model) if is_wrapped else nn.Sequential(model[0], DistributedDataParallel(tower))
+    optimizers, scaler = [torch.optim.SGD(tower.parameters(), 1), Optimizer(model)], torch.amp.GradScaler("cpu")
+    factor = float("inf") if rank else 1
+    if key == "rows":
+        model[0].register_forward_hook(lambda _, __, rows: rows.register_hook(lambda grad: grad * factor) and None)
+    else:
+        tower.weight.register_hook(lambda gradient: gradient * factor)
+    scaler.scale(forward(torch.tensor([rank]))).sum().backward()
+    for optimizer in optimizers:
+        scaler.unscale_(optimizer)
+    nn.utils.clip_grad_norm_(model.parameters(), 1)
+    for optimizer in optimizers:
+        scaler.step(optimizer)
+    return [tower.bias.item(), *read_rows_of_all_ranks(model[0].table, [0, 1])]
+
+
+@pytest.mark.parametrize("is_wrapped", [False, True])
+@pytest.mark.parametrize("key", ["rows", "tower"])
+def test_overflow_on_one_rank_skips_both_steps_of_all_ranks(run_ranks, name, key, is_wrapped):
+    assert run_ranks(overflow_on_one_rank, name, key, is_wrapped) == [[0, 0, 0]] * 2
+
+
 def overflow_own_table(client, rank, name):
     embedding, own_embedding = build_counters(client, name, 2), build_counters(client, f"{name} {rank}", 2)
     nn.init.zeros_((tower := nn.Linear(1, 1)).bias)

@@ -5,12 +5,11 @@ import contextlib
 import pytest
 import torch
 from job_support import COUNTER_OPTIONS, build_counter, crash_if, increment_counter, open_attempt, read_counts
-from test_job_streams import create_queue, read_shard, start_job, train_batch
 from test_torch_distributed import run_ranks as run_ranks
 from torch.nn.parallel import DistributedDataParallel
 
 import chainps
-from chainps.torch import Embedding, Optimizer, resume
+from chainps.torch import resume
 from chainps.torch.server_tables import writes
 
 pytestmark = pytest.mark.usefixtures("configure_torch")
@@ -82,19 +81,6 @@ def test_alias_of_a_dense_parameter_follows_other_workers(cluster, client, name)
     assert model(torch.tensor(0)).item() == alias.item()
 
 
-@mark_wrong_result("`break` does not tell whether its batch was trained")
-def test_local_layers_train_once_on_the_batch_of_a_break_in_a_queue(cluster, name):
-    with cluster.connect(name) as client:
-        model, optimizers, job = start_job(client, name)
-        queue = create_queue(client, name)
-        for epoch in range(2):
-            for batch in job.iterate_batches(queue, read_shard, epoch=epoch):
-                train_batch(model, optimizers, batch)
-                if (epoch, batch) == (0, 1):
-                    break
-    assert model.tower.weight[:11].flatten().tolist() == [1] * 11
-
-
 def write_different_values(client, rank, name):
     model, layer = build_counter(client, name, True)
     increment_counter(wrapper := DistributedDataParallel(model))
@@ -107,20 +93,3 @@ def write_different_values(client, rank, name):
 @mark_wrong_result("a write to a Dense is no collective call")
 def test_different_writes_of_the_ranks_to_a_dense_are_refused(run_ranks, name):
     assert run_ranks(write_different_values, name) == [None, None]
-
-
-def overflow_rows(client, rank, name):
-    rows, tower = Embedding(1, 1, client=client, name=name, **COUNTER_OPTIONS), torch.nn.Linear(1, 1)
-    torch.nn.init.zeros_(tower.bias)
-    wrapper, scaler = DistributedDataParallel(tower), torch.amp.GradScaler("cpu")
-    scaler.scale(wrapper(torch.ones(1)) + rows(torch.tensor(0)) * 1e38).sum().backward()
-    optimizers = [Optimizer(rows), torch.optim.SGD(tower.parameters(), 1)]
-    for action in (scaler.unscale_, scaler.step):
-        for optimizer in optimizers:
-            action(optimizer)
-    return tower.bias.item()
-
-
-@mark_wrong_result("a shared flag would make the replicas diverge if only one rank has set it")
-def test_overflow_of_the_rows_skips_the_local_step_of_all_ranks(run_ranks, name):
-    assert run_ranks(overflow_rows, name) == [0, 0]

@@ -26,10 +26,12 @@ def test_a_module_creates_and_compares_the_policy(client, name):
         Embedding(None, 4, client=client, name=name, row_policy=chainps.RowPolicy())
 
 
-def test_load_reaches_a_row_that_is_removed_before_its_commit(cluster, client, name):
+@pytest.mark.parametrize("is_altered", [False, True])
+def test_load_reaches_a_row_that_is_removed_before_its_commit(cluster, client, name, is_altered):
     policy = chainps.RowPolicy(ttl_s=3600)
     with cluster.connect(name) as job_client:
-        model = Embedding(3, 1, client=job_client, name=name, row_policy=policy, **COUNTER_OPTIONS)
+        model = Embedding(3, 1, client=job_client, name=name, row_policy=None if is_altered else policy, **COUNTER_OPTIONS)
+        client.alter_table(name, row_policy=policy)
         for _ in (job := resume(job_client, {})).iterate_batches(range(1)):
             increment_rows(model, Optimizer(model), [0, 1])
 
@@ -52,12 +54,43 @@ def test_pretrained_rows_that_may_expire_need_an_initializer(client, name):
     assert model(torch.tensor([0, 1])).tolist() == [[0] * 4, [1] * 4]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the servers know only the table's initializer")
-def test_a_removed_row_returns_to_its_value_from_nn_init(client, name):
-    model = Embedding(2, 4, client=client, name=name)
-    torch.nn.init.constant_(model.weight, 0.5)
-    model.table.delete_rows([0])
-    assert model(torch.tensor([0])).tolist() == [[0.5] * 4]
+@pytest.mark.parametrize("is_pretrained", [False, True])
+def test_deletion_of_a_row_from_the_setup_needs_an_initializer(client, name, is_pretrained):
+    def build_model(**options):
+        if is_pretrained:
+            return Embedding.from_pretrained(torch.full((2, 1), 0.5), client=client, **options)
+        torch.nn.init.constant_((model := Embedding(2, 1, client=client, **options)).weight, 0.5)
+        return model
+
+    with pytest.raises(chainps.UnsupportedOperationError, match="pass initializer"):
+        (model := build_model(name=name)).table.delete_rows([0])
+    assert model(torch.arange(2)).tolist() == [[0.5], [0.5]]
+    (model := build_model(name=f"{name} declared", initializer=chainps.Zeros())).table.delete_rows([0])
+    assert model(torch.arange(2)).tolist() == [[0], [0.5]]
+
+
+def test_nn_init_of_rows_that_may_expire_needs_an_initializer(client, name):
+    model = Embedding(2, 1, client=client, name=name, row_policy=chainps.RowPolicy(ttl_s=3600))
+    with pytest.raises(chainps.UnsupportedOperationError, match="pass initializer"):
+        torch.nn.init.constant_(model.weight, 0.5)
+
+
+def test_program_with_nn_init_restarts_after_a_policy_was_added(cluster, name):
+    for _ in range(2):
+        with cluster.connect() as client:
+            torch.nn.init.constant_((model := Embedding(2, 1, client=client, name=name)).weight, 0.5)
+            assert model(torch.tensor(0)).item() == 0.5
+            client.alter_table(name, row_policy=chainps.RowPolicy(ttl_s=3600))
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="another handle does not know the module's setup")
+def test_row_that_another_client_removes_returns_to_its_value_from_nn_init(cluster, client, name):
+    torch.nn.init.constant_((model := Embedding(2, 1, client=client, name=name)).weight, 0.5)
+    client.flush()
+    with cluster.connect() as other_client:
+        other_client.get_table(name).delete_rows([0])
+    client.sync()
+    assert model(torch.tensor(0)).item() == 0.5
 
 
 def test_padding_stays_zero_after_its_row_has_expired(client, name):

@@ -43,6 +43,7 @@ class _Report:
     # For those, the hash and the last step of the worker that pushes it next.
     last_steps: dict[_Key, tuple[int, int]] = dataclasses.field(default_factory=dict)
     keys: list[_Key] = dataclasses.field(default_factory=list)  # Of the parameters outside the wrapped module.
+    optimized_keys: list[_Key] = dataclasses.field(default_factory=list)  # Those of `keys` that have an optimizer.
     frozen_keys: list[_Key] = dataclasses.field(default_factory=list)  # Of all that need no gradient.
 
 
@@ -114,6 +115,7 @@ class _GradientExchange:
         other_parameters = _index_parameters([p for p in reversed(trainable_parameters) if p.process_group is None])
         frozen_parameters = _index_parameters([p for p in reversed(list_live_parameters()) if not p.requires_grad])
         report = _Report(keys=list(other_parameters), frozen_keys=list(frozen_parameters))
+        report.optimized_keys = [key for key, parameter in other_parameters.items() if parameter.has_optimizer]
         for key, parameter in self._wrapped_parameters.items():
             if rows := parameter.get_gradient_rows():
                 report.gradients[key] = (rows.ids, rows.values.float().numpy(force=True))
@@ -134,7 +136,9 @@ class _GradientExchange:
             if not self._wrapper._join_config.enable and all(key in report.frozen_keys for report in reports):
                 self._enter_lockstep(parameter)
         common_keys = set(other_parameters).intersection(*(report.keys for report in reports))
+        optimized_keys = common_keys.intersection(*(report.optimized_keys for report in reports))
         for key, parameter in other_parameters.items():
+            parameter.has_common_optimizer = key in optimized_keys
             has_gradient = any(key in report.layouts for report in reports)
             if has_gradient or parameter.is_read:  # The gradient of a parameter that was read may still be on its way.
                 parameter.backward_group = self._wrapper.process_group

@@ -86,7 +86,7 @@ class _EmbeddingBase(ServerModule):
         self.padding_idx = None if padding_idx is None else _convert_padding_id(padding_idx, num_embeddings)
         self.scale_grad_by_freq = scale_grad_by_freq
         self.norm_type, self.sparse = norm_type, sparse
-        removes_rows = isinstance(row_policy, RowPolicy) and (row_policy.ttl_s or row_policy.max_row_count)
+        removes_rows = isinstance(row_policy, RowPolicy) and row_policy._can_remove_rows()
         if _weight is not None and removes_rows and initializer is None:
             raise InvalidArgumentError(
                 f"row_policy={row_policy} removes pretrained rows, which do not return; pass the initializer that "
@@ -98,9 +98,11 @@ class _EmbeddingBase(ServerModule):
         table, is_created = settings.open_table(name, embedding_dim)
         matrix = TableMatrix(table, num_embeddings)
         matrix.setup.can_adopt, matrix.setup.is_sparse = create, _weight is None
+        matrix.has_declared_initializer = initializer is not None or not create
         if is_created:
             write_records(client, {table: encode_integer(ORIGIN_ROW, matrix.setup.row_counts[table])})
         if _weight is not None:
+            matrix.admit_initial_values()
             matrix.setup.propose_pretrained_rows(table, _weight.to(torch.float32, copy=True).numpy(force=True))
         elif self.padding_idx is not None:
             matrix.initialize_padding(self.padding_idx)

@@ -32,7 +32,7 @@ from chainps.torch.jobs.ranks import Ranks
 from chainps.torch.jobs.record import Schedule, Slot, find_applied_offsets
 from chainps.torch.jobs.state import compute_checksum
 from chainps.torch.jobs.store import JobStore, list_training_jobs, make_progress_assignment
-from chainps.torch.jobs.stream import ReadShard, Stream, open_stream
+from chainps.torch.jobs.stream import QueueBatch, ReadShard, Stream, open_stream, record_abandoned_batches
 from chainps.torch.load_policy import is_keeping_rows
 from chainps.torch.parameter import ServerParameter, list_live_parameters, select_server_parameters
 from chainps.torch.ranks import find_wrapper_group
@@ -146,6 +146,7 @@ class Job:
         self.is_repeat, self.is_padding, self.is_step_due = False, False, True
         self.shard_name: str | None = None
         self._save_loader: Callable[[], None] | None = None  # Set during the epoch of a stateful loader.
+        self._queue_batch: QueueBatch | None = None  # Set from its start until the program takes the next.
         self._accepts_differences = is_keeping_rows()
         self._ranks.gather_results(self._check_tables)
         self._ranks.gather_results(self._check_objects)
@@ -347,6 +348,7 @@ class Job:
             )
         self._end_abandoned_batches()
         self._ranks.check_equal_values(description, arguments)
+        record_abandoned_batches(self)
         self._client._finish_setups()  # No rank stores its proposal while another is still loading.
         self._update_gate()
 
@@ -636,6 +638,7 @@ class Job:
         first_rank_offsets: AppliedOffsets,
         *,
         has_applied_load: bool,
+        trained_offset: int = 0,
     ) -> Iterator[PushWindow]:
         client, thread_id, self.is_repeat = self._client, threading.get_ident(), offsets.default > 0
         window = client._push_window = client._unfinished_window = PushWindow(
@@ -649,12 +652,14 @@ class Job:
             first_rank_offsets,
             functools.partial(_check_push, self._gate, self.name, thread_id),
             has_applied_load,
+            trained_offset=trained_offset,
         )
         self._gate.skipped_replacements.clear()
         if self.is_repeat and not self.is_padding:
             client._mark_repeating_thread()
+        is_masked = self.is_padding or trained_offset > 0
         try:
-            with mask_gradients(client, self._objects.by_key.values()) if self.is_padding else contextlib.nullcontext():
+            with mask_gradients(client, self._objects.by_key.values()) if is_masked else contextlib.nullcontext():
                 yield window
             client._unfinished_window = window.outer_window
         except GeneratorExit:

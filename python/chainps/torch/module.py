@@ -20,7 +20,7 @@ from chainps.torch.jobs.gate import get_gate
 from chainps.torch.tensors.device import DeviceIds, DevicePull, are_all_equal, deduplicate_ids
 
 InputIds: TypeAlias = NDArray[np.uint64] | DeviceIds | None  # The result of `_convert_input`. None for a `Dense`.
-PrefetchKey: TypeAlias = tuple[tuple[int, int], bytes | DeviceIds | None]
+PrefetchKey: TypeAlias = tuple[tuple[int, int, int], bytes | DeviceIds | None]
 PulledRows: TypeAlias = dict[Table, Any]  # Arrays, or for `DeviceIds` tensors on their device.
 
 _MAX_PREFETCH_DEPTH = 8  # In addition to the client's max_pending_steps.
@@ -91,9 +91,10 @@ class ServerModule(torch.nn.Module):
         raise NotImplementedError
 
     def _make_key(self, ids: InputIds) -> PrefetchKey:
-        """A prefetch serves a forward pass with equal ids, unless the program has written to the parameters since."""
-        write_counts = self._get_write_count(), get_gate(self.client).rollback_count  # A rollback lowers the first.
-        return write_counts, ids.tobytes() if isinstance(ids, np.ndarray) else ids
+        """A prefetch serves a forward pass with equal ids, unless a write to the parameters or a sync followed it."""
+        # A rollback lowers the write count.
+        counts = self._get_write_count(), get_gate(self.client).rollback_count, self.client._sync_count
+        return counts, ids.tobytes() if isinstance(ids, np.ndarray) else ids
 
     def _is_prefetched(self, ids: InputIds) -> bool:
         return bool(self._prefetches) and self._make_key(ids) in (entry.key for entry in list(self._prefetches))
@@ -135,6 +136,7 @@ def prefetch(inputs: Mapping[ServerModule, Ids]) -> None:
     """Starts one pull for the ids that each module will receive, or None for a `Dense`.
 
     Each module's next forward pass with equal ids uses the result, which may lack pushes submitted after this call.
+    `Client.sync` discards it.
     """
     start_pull({module: module._convert_input(input) for module, input in inputs.items()})
 

@@ -31,6 +31,7 @@ class TableMatrix:
         self.shape = (row_count if row_count and self.is_bounded else 1, table.dim)
         self.setup = ModuleSetup(table.name, {table: row_count or 2**63}, self._make_default_matrix)
         self.write_count = 0
+        self.has_declared_initializer = False  # Whether the program has named the values of a removed row.
         self.views: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()  # Tensors, by id().
         self._padding_id: int | None = None
 
@@ -77,7 +78,21 @@ class TableMatrix:
         """Returns whether the write stays in this process. See `ModuleSetup.admit_write`."""
         if self.setup.is_proposing and not is_overwriting_rows():
             self.check_size(self.shape[0])
+            if ids is None and operator_name != "reset_parameters":
+                self.admit_initial_values()
         return self.setup.admit_write(self.table, operator_name, ids, extent)
+
+    def admit_initial_values(self) -> None:
+        """Call it before a setup writes all rows. The servers know only the initializer, which a removal restores."""
+        if self.has_declared_initializer:
+            return
+        self.table._removal_error = (
+            f"a removed row of {self.table.name!r} would read as the table's initializer, not as its value from the "
+            "module's setup; pass initializer to the module, such as chainps.Normal(std=0.01) instead of "
+            "nn.init.normal_(weight, std=0.01). For an existing table, pass its own, which by default is Normal()"
+        )
+        if self.table.row_policy._can_remove_rows() and not self.setup.get_statuses()[self.table].is_initialized:
+            raise UnsupportedOperationError(self.table._removal_error)
 
     def read_rows(self, ids: range) -> Rows:
         return self._restore_padding(ids, self._read_stored_rows(ids))

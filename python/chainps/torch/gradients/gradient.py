@@ -342,7 +342,7 @@ def _check_and_unscale(gradients: list[torch.Tensor], found_inf: torch.Tensor, i
         if not all(map(math.isfinite, (rows.global_reductions or {}).values())):
             found_inf.fill_(1)  # Another rank has overflowed, and all must keep the same scale.
         rows.unscale(inverse_scale.item())
-    # With several ranks, local layers step although the rows overflow, so a common norm must not spread the NaN.
+    # With several ranks, local layers may step although the rows overflow, so a common norm must not spread the NaN.
     if found_inf and has_other_ranks():
         for rows in server_rows:
             rows.values.zero_()

@@ -6,6 +6,7 @@ Invariant: their gradients are hidden exactly while the innermost running `step(
 
 import dataclasses
 import functools
+import math
 import traceback
 import weakref
 from collections.abc import Callable
@@ -18,6 +19,7 @@ from torch.optim.optimizer import register_optimizer_step_post_hook, register_op
 from chainps.errors import UnsupportedOperationError
 from chainps.torch.module import run_eagerly
 from chainps.torch.optimizer import Optimizer, list_server_parameters
+from chainps.torch.parameter import ServerParameter
 from chainps.torch.ranks import has_other_ranks
 from chainps.torch.state_dicts.aliases import replace_copied_entries
 
@@ -57,19 +59,30 @@ def _unscale_and_share_overflow(self: torch.amp.GradScaler, optimizer: torch.opt
     """Optimizers that are unscaled together with a `chainps.torch.Optimizer` skip an overflow together.
 
     They replace one optimizer of a torch.nn program, and clipping by their common norm spreads a NaN to all of them.
-    With several ranks, each optimizer skips only its own: sharing one rank's overflow would make replicas diverge.
+    Invariant: a local optimizer skips another's overflow only if all ranks see that, or its replicas would diverge.
     """
-    _unscale_gradients(self, optimizer)
-    if not self.is_enabled() or has_other_ranks():
+    if not self.is_enabled():
         return
-    if isinstance(optimizer, Optimizer):
-        self._per_optimizer_states[id(optimizer)]["has_server_parameters"] = True
+    parameters = list_server_parameters(optimizer) if isinstance(optimizer, Optimizer) else []
+    shares_overflow = not has_other_ranks() or any(map(_has_common_overflow, parameters))
+    _unscale_gradients(self, optimizer)
+    if parameters:
+        self._per_optimizer_states[id(optimizer)] |= {"has_server_parameters": True, "shares_overflow": shares_overflow}
     states = [state for state in self._per_optimizer_states.values() if state["stage"] is OptState.UNSCALED]
-    if any("has_server_parameters" in state for state in states):
-        flags = [flag for state in states for flag in state["found_inf_per_device"].values()]
-        if any(flags):
-            for flag in flags:
+    is_shared = any(state.get("shares_overflow") for state in states)
+    targets = [state for state in states if is_shared or "has_server_parameters" in state]
+    if targets and any(flag for state in states for flag in state["found_inf_per_device"].values()):
+        for state in targets:
+            for flag in state["found_inf_per_device"].values():
                 flag.fill_(1)
+
+
+def _has_common_overflow(parameter: ServerParameter) -> bool:
+    if (rows := parameter.get_gradient_rows()) is None:
+        return False
+    if rows.is_averaged:
+        return not rows.values.isfinite().all()
+    return parameter.has_common_optimizer and not all(map(math.isfinite, (rows.global_reductions or {}).values()))
 
 
 def _refuse_server_state(optimizer: torch.optim.Optimizer, state_dict: dict[str, Any]) -> None:

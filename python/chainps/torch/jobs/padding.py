@@ -1,4 +1,4 @@
-"""Keeps the gradients of a job's padding batch out of the average of DistributedDataParallel."""
+"""Keeps the gradients of a job's padding, and those that the local layers have already, out of their next step."""
 
 import contextlib
 import functools
@@ -15,7 +15,7 @@ from chainps.torch.ranks import wrappers
 
 @contextlib.contextmanager
 def mask_gradients(client: Client, objects: Iterable[object]) -> Iterator[None]:
-    """Replaces the gradients of server parameters, wrapped layers and `objects` by zeros, while `client` pads a job."""
+    """Replaces the gradients of server parameters, wrapped layers and `objects` by zeros, as the open window says."""
     parameters: set[torch.Tensor] = {parameter for wrapper in wrappers for parameter in wrapper.parameters()}
     parameters.update(parameter for parameter in list_live_parameters() if parameter.table.client is client)
     for value in objects:  # The program may average their gradients with all_reduce().
@@ -34,7 +34,7 @@ def mask_gradients(client: Client, objects: Iterable[object]) -> Iterator[None]:
 @run_eagerly
 def _mask_gradient(client: Client, parameter: torch.Tensor, gradient: torch.Tensor | None) -> torch.Tensor | None:
     window = client._get_push_window()
-    if gradient is None or window is None or not window.is_padding:
+    if gradient is None or window is None or not (window.is_padding or window.offset < window.trained_offset):
         return None
     if isinstance(parameter, ServerParameter) and isinstance(gradient, ServerGradient):
         return ServerGradient(parameter.make_zero_gradient(), gradient.shape)  # A row of zeros would still take a step.

@@ -117,6 +117,8 @@ class JobRecord:
     # Release 0.4.0 lacks the other fields.
     data_identity: dict[str, int] = dataclasses.field(default_factory=dict)  # See EpochBatches.describe_data.
     pushed_table_ids: list[int] = dataclasses.field(default_factory=list)
+    # Like `shard_positions`: the index of a batch that `break` has left, and the offset of its last push by then.
+    abandoned_batches: dict[str, dict[str, list[int]]] = dataclasses.field(default_factory=dict)
     predecessors: dict[str, int] = dataclasses.field(default_factory=dict)  # The client's last job and its epoch.
 
     @classmethod

@@ -38,6 +38,13 @@ _ALL_APPLIED = AppliedOffsets(STEPS_PER_BATCH, {})
 _MIN_IDLE_DELAY_S = 0.005
 
 
+class QueueBatch(NamedTuple):
+    queue_key: str
+    shard_name: str
+    batch_index: int
+    window: PushWindow
+
+
 class _StreamJob(Protocol):
     """What a stream uses of its `Job`."""
 
@@ -50,6 +57,7 @@ class _StreamJob(Protocol):
     _has_finished_unit: bool
     _is_before_position: bool
     _objects: JobObjects
+    _queue_batch: QueueBatch | None
     _ranks: Ranks
     _record: JobRecord
     _save_interval: int
@@ -73,6 +81,7 @@ class _StreamJob(Protocol):
         first_rank_offsets: AppliedOffsets,
         *,
         has_applied_load: bool,
+        trained_offset: int = 0,
     ) -> contextlib.AbstractContextManager[PushWindow]: ...
 
 
@@ -104,6 +113,20 @@ def open_stream(
     return Stream(job, source, check_type("read_shard", read_shard, Callable, "a function"), prefetch)
 
 
+def record_abandoned_batches(job: _StreamJob) -> None:
+    """Collective. A later epoch repeats the batch of a `break`, which may have more pushes to make.
+
+    Invariant: the local layers then receive only the gradients that follow the batch's last push before `break`.
+    """
+    batch, job._queue_batch = job._queue_batch, None
+    entry = None
+    if batch is not None:
+        offset = max(batch.window.offset // STEPS_PER_PUSH * STEPS_PER_PUSH, batch.window.trained_offset)
+        entry = batch.queue_key, batch.shard_name, [batch.batch_index, offset]
+    for queue_key, shard_name, position in filter(None, job._ranks.gather_values(entry)):
+        job._record.abandoned_batches.setdefault(queue_key, {})[shard_name] = position
+
+
 class _RankStatus(NamedTuple):
     """What a rank tells the others before each iteration."""
 
@@ -130,6 +153,8 @@ class Stream:
         self._void_batches = collections.deque[Any]()  # `prefetch` has received them, and then their lease has ended.
         self._positions: dict[str, int] = {}
         self._position_changes: dict[str, int | None] = {}
+        self._queue_key: str | None = None  # In the job's record. A loader's batches do not outlast their epoch.
+        self._abandoned_batches: dict[str, list[int]] = {}
         self._next_poll_time = 0.0
         self._is_finished = False
 
@@ -168,6 +193,8 @@ class Stream:
             statuses = self._read_batches()
             if any(status.applied_offset is not None for status in statuses):
                 with self._open_window(statuses, track_calling_loop()) as window:
+                    if self._queue_key is not None and job.shard_name is not None:
+                        job._queue_batch = QueueBatch(self._queue_key, job.shard_name, job.batch_index, window)
                     yield self._take_padding() if self._batch is None else self._batch
                     job._check_current_epoch(epoch)
                     self._holder.check_active()
@@ -216,6 +243,10 @@ class Stream:
             return {shard.name: saved_positions.get(shard.name, 0) for shard in shards}
 
         self._positions = record.shard_positions[key] = self._job._ranks.broadcast_result(list_positions)
+        self._queue_key, abandoned_batches = key, record.abandoned_batches.get(key, {})
+        self._abandoned_batches = record.abandoned_batches[key] = {
+            name: entry for name, entry in abandoned_batches.items() if entry[0] == self._positions.get(name)
+        }
 
     def _read_batches(self) -> list[_RankStatus]:
         """Gives each rank a batch if it can. A shard changes its rank only after all have learned its position."""
@@ -298,6 +329,7 @@ class Stream:
         first_offset = statuses[0].applied_offset
         job.batch_index, job.shard_name = (0, None) if cursor is None else (cursor.batch_index, cursor.name)
         job.is_padding, job.is_step_due, job._objects.has_unsaved_batches = cursor is None, True, True
+        batch_index, trained_offset = self._abandoned_batches.get(job.shard_name or "", (0, 0))
         return job._enter_window(
             ProgressRecorder(job._client._native, _refuse_position) if cursor is None else cursor.recorder,
             0 if cursor is None else cursor.get_base_step(),
@@ -305,10 +337,11 @@ class Stream:
             AppliedOffsets(0, {}) if cursor is None else cursor.get_applied_offsets(),
             _ALL_APPLIED if first_offset is None else AppliedOffsets(first_offset, {}),
             has_applied_load=False,
+            trained_offset=trained_offset if batch_index == job.batch_index else 0,
         )
 
     def _finish_batch(self) -> None:
-        self._job._has_finished_unit = True
+        self._job._has_finished_unit, self._job._queue_batch = True, None
         self._job._watch_gradients()
         if self._cursor is not None and self._batch is not None:
             self._cursor.batch_index += 1

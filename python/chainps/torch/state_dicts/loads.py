@@ -1,5 +1,6 @@
 """Loads the values or the optimizer state of rows, without erasing the training of other workers."""
 
+import contextlib
 import functools
 import math
 from typing import NamedTuple
@@ -8,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainps._arguments import convert_timeout
-from chainps.errors import ConflictError, UnsupportedOperationError
+from chainps.errors import ConflictError, TimeoutError, UnsupportedOperationError
 from chainps.table import Rows, Table
 from chainps.torch.jobs import gate as job_gate
 from chainps.torch.load_policy import is_overwriting_rows
@@ -17,6 +18,8 @@ from chainps.torch.server_tables.module_setup import ModuleSetup
 from chainps.torch.server_tables.reads import compute_checksum, compute_initial_rows, get_exact_table, pull_rows
 from chainps.torch.server_tables.trainers import count_other_trainers, find_other_job, list_trainers
 from chainps.torch.server_tables.writes import load_once, overwrite_rows
+
+_POLICY_TIMEOUT_S = 0.2
 
 
 class Load(NamedTuple):
@@ -123,9 +126,10 @@ def _write_changes(all_changes: list[Load]) -> None:
 
 def _overwrite_removed_rows(changes: Load) -> None:
     """A row that the policy has removed since it was read fails the comparison, but equals its initial values."""
-    table, policy = changes.table, changes.table.row_policy
-    if policy.ttl_s is None and policy.max_row_count is None:
-        return
+    table = changes.table
+    with contextlib.suppress(TimeoutError):  # A handle lacks later alterations. Without a manager, assume one.
+        if not table.client.get_table(table.name, timeout=_POLICY_TIMEOUT_S).row_policy._can_remove_rows():
+            return
     if changes.is_state:
         initial_rows = np.tile(table._native.get_spec().compute_initial_state(), (len(changes.ids), 1))
     else:
