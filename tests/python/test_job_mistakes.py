@@ -1,6 +1,5 @@
 """Programs whose restart would train a wrong model. Each is refused, and its correct form works."""
 
-import contextlib
 import copy
 import types
 
@@ -19,7 +18,7 @@ from job_support import (
 from torch.utils.data import TensorDataset, random_split
 
 import chainps
-from chainps.torch import Embedding, Optimizer, keep_server_rows, overwrite_server_rows, resume
+from chainps.torch import Embedding, Optimizer, keep_server_rows, resume
 
 SAMPLES = torch.arange(BATCH_COUNT)
 
@@ -171,34 +170,6 @@ def test_new_argument_of_a_scheduler_is_refused(cluster, name):
     with pytest.raises(chainps.ConflictError, match="T_max=6"):
         run_program(6)
     run_program(3)
-
-
-def evaluate_other_values(cluster, name, *, uses_load, has_crash):
-    with open_attempt(cluster, name) as client:
-        model = Embedding(1, 1, client=client, name=name, **COUNTER_OPTIONS)
-        for index in resume(client, {}, save_interval=1).iterate_batches(range(3)):
-            increment_counter(model)
-            backup = model.weight.detach().clone()
-            for values in (torch.full((1, 1), 100.0), backup) if index == 1 else ():
-                with overwrite_server_rows():
-                    model.load_state_dict({"weight": values}) if uses_load else model.weight.data.copy_(values)
-                crash_if(has_crash)
-
-
-@pytest.mark.parametrize("uses_load", [False, True])
-def test_restart_does_not_train_on_from_swapped_values(cluster, name, uses_load):
-    evaluate_other_values(cluster, name, uses_load=uses_load, has_crash=True)
-    for _ in range(2):
-        with pytest.raises(chainps.ConflictError, match="between two overwrites"):
-            evaluate_other_values(cluster, name, uses_load=uses_load, has_crash=False)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the dead process had the trained values")
-def test_crash_during_a_swap_keeps_the_trained_values(cluster, name):
-    evaluate_other_values(cluster, name, uses_load=True, has_crash=True)
-    with contextlib.suppress(chainps.ConflictError):
-        evaluate_other_values(cluster, name, uses_load=True, has_crash=False)
-    assert read_counts(cluster, name, 1) == [3]
 
 
 def read_ahead(batches):

@@ -30,7 +30,9 @@ def test_a_module_creates_and_compares_the_policy(client, name):
 def test_load_reaches_a_row_that_is_removed_before_its_commit(cluster, client, name, is_altered):
     policy = chainps.RowPolicy(ttl_s=3600)
     with cluster.connect(name) as job_client:
-        model = Embedding(3, 1, client=job_client, name=name, row_policy=None if is_altered else policy, **COUNTER_OPTIONS)
+        model = Embedding(
+            3, 1, client=job_client, name=name, row_policy=None if is_altered else policy, **COUNTER_OPTIONS
+        )
         client.alter_table(name, row_policy=policy)
         for _ in (job := resume(job_client, {})).iterate_batches(range(1)):
             increment_rows(model, Optimizer(model), [0, 1])

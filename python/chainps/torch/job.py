@@ -33,6 +33,7 @@ from chainps.torch.jobs.record import Schedule, Slot, find_applied_offsets
 from chainps.torch.jobs.state import compute_checksum
 from chainps.torch.jobs.store import JobStore, list_training_jobs, make_progress_assignment
 from chainps.torch.jobs.stream import QueueBatch, ReadShard, Stream, open_stream, record_abandoned_batches
+from chainps.torch.jobs.swap_backup import SwapBackup
 from chainps.torch.load_policy import is_keeping_rows
 from chainps.torch.parameter import ServerParameter, list_live_parameters, select_server_parameters
 from chainps.torch.ranks import find_wrapper_group
@@ -133,6 +134,10 @@ class Job:
         self._record, self._table = record, table._native
         self._final_saver = FinalStateSaver(table, self._store, self._objects.by_key, self.name)
         self._finish_commit(self._check_completed_loads)
+        self._backup = SwapBackup(client, self._get_store()) if len(workers) == client.ranks_per_session == 1 else None
+        self._gate.get_backup = lambda: None
+        if self._backup is not None:
+            self._backup.restore_rows(record)
         self._earlier_schedules = record.schedules
         self._next_base_step = record.schedules[-1].get_end_step() if record.schedules else 0
         make_assignment = functools.partial(make_progress_assignment, self._table, self._ranks.rank)
@@ -241,6 +246,8 @@ class Job:
             self._check_loads(include_earlier=False)
             self._objects.record_changes(record, is_epoch_start=False)
         writes, loaded_tables = self._collect_writes(function)
+        if self._backup is not None:
+            self._backup.drop_backup()
         self._is_committing = True
         self._objects.accept_arguments(record)
         record.once_keys.append(key)
@@ -640,7 +647,7 @@ class Job:
         has_applied_load: bool,
         trained_offset: int = 0,
     ) -> Iterator[PushWindow]:
-        client, thread_id, self.is_repeat = self._client, threading.get_ident(), offsets.default > 0
+        client, thread_id = self._client, threading.get_ident()
         window = client._push_window = client._unfinished_window = PushWindow(
             recorder,
             base_step,
@@ -654,6 +661,10 @@ class Job:
             has_applied_load,
             trained_offset=trained_offset,
         )
+        if self._backup is not None:
+            self._backup.begin_batch([self.epoch, self.shard_name, self.batch_index], window)
+            self._gate.get_backup = weakref.ref(self._backup)
+        self.is_repeat = (offsets.default if self.is_padding else window.applied_offset) > 0
         self._gate.skipped_replacements.clear()
         if self.is_repeat and not self.is_padding:
             client._mark_repeating_thread()
@@ -662,6 +673,8 @@ class Job:
             with mask_gradients(client, self._objects.by_key.values()) if is_masked else contextlib.nullcontext():
                 yield window
             client._unfinished_window = window.outer_window
+            if self._backup is not None:
+                self._backup.end_batch()
         except GeneratorExit:
             # While the interpreter exits, no call of the job can follow, and PyTorch aborts in state_dict().
             if client._push_window is window and self._objects.has_unsaved_batches and not sys.is_finalizing():

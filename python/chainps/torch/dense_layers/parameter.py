@@ -12,6 +12,7 @@ from torch.utils._pytree import tree_leaves
 
 from chainps.table import Ids, Table
 from chainps.torch.gradients.gradient import GradientRows
+from chainps.torch.jobs.gate import record_copy
 from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import ServerParameter
 
@@ -161,6 +162,8 @@ def _call_function(function: Any, args: Any, kwargs: Mapping[str, Any]) -> Any:
     for leaf in tree_leaves((args, kwargs)):
         if function.__name__ not in ("__get__", "detach") and (parameter := _find_parameter(leaf)) is not None:
             parameter.setup.admit_read()
+            if name in ("clone", "cpu", "to") or (name == "copy_" and leaf is not args[0]):
+                record_copy(parameter.table)
         if type(leaf) is StaleParameter:
             with torch._C._DisableFuncTorch():  # The transforms of torch.func would wrap the pull's tensors.
                 leaf.store.pull_parameters()

@@ -304,6 +304,7 @@ class DenseStore:
         state[entry_key] = self._get_data(key).clone()
         if not is_keeping_rows():
             job_gate.admit_read(self.tables[key])
+            job_gate.record_copy(self.tables[key])
             self.setup.copies.watch_entry(self.tables[key].name, entry_key, state[entry_key])
 
     def _record_writes(self, values: Mapping[str, Rows]) -> None:

@@ -16,6 +16,7 @@ from chainps.errors import InvalidArgumentError, UnsupportedOperationError
 from chainps.table import Ids, Rows
 from chainps.torch.embeddings.matrix import ReplacedMatrix, TableMatrix
 from chainps.torch.gradients.gradient import NO_IDS, GradientRows, ServerGradient, sum_by_index
+from chainps.torch.jobs.gate import record_copy
 from chainps.torch.load_policy import is_keeping_rows, is_loading, is_loading_tied_entries
 from chainps.torch.module import refuse_tracing, run_eagerly
 from chainps.torch.parameter import ServerParameter
@@ -276,6 +277,8 @@ def _call_with_rows(operator: Operator, args: tuple[Any, ...], kwargs: dict[str,
             else:
                 if not is_loading():
                     matrix.admit_read()
+                    if operator.overloadpacket in (aten.clone, aten._to_copy, aten.copy_):
+                        record_copy(matrix.table)
                 rows = _convert_rows(matrix.read_rows(ids), matrix_views[0])
             for view in matrix_views:
                 offset = view.storage_offset() - ids.start * matrix.table.dim

@@ -20,6 +20,7 @@ _MAX_DEVICE_MATRIX_BYTES = 64 << 20  # A larger one stays on the host, because a
 
 def save_entry(matrix: TableMatrix, state: dict[str, Any], key: str, device: torch.device) -> None:
     job_gate.admit_read(matrix.table)
+    job_gate.record_copy(matrix.table)
     matrix.setup.copies.prepare_save()
     if matrix.is_bounded and (byte_count := 4 * matrix.shape[0] * matrix.table.dim) <= _MAX_MATRIX_BYTES:
         check_free_memory(matrix.table, byte_count)

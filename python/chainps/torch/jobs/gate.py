@@ -6,6 +6,7 @@ A batch skips the writes that are applied already (`PushWindow`), and `Job.run_o
 import dataclasses
 import weakref
 from collections.abc import Callable
+from typing import Protocol
 
 from chainps import _native
 from chainps._push_window import STEPS_PER_PUSH
@@ -24,6 +25,14 @@ class JobStatus:
     is_before_position: bool  # Whether the program is repeating code that has preceded the last save.
     epoch: int
     accepts_differences: bool  # Whether it was resumed inside `keep_server_rows`.
+
+
+class _Backup(Protocol):
+    """What the gate needs of `SwapBackup`."""
+
+    def record_copy(self, table: Table) -> None: ...
+    def prepare_write(self, table: Table, *, is_replacement: bool) -> None: ...
+    def drop_backup(self) -> None: ...
 
 
 @dataclasses.dataclass
@@ -47,10 +56,12 @@ class Gate:
     # In the current batch: its job, its step plus the number of earlier pushes, and the table.
     skipped_replacements: set[tuple[str, int, str]] = dataclasses.field(default_factory=set)
     trained_table_ids: set[int] = dataclasses.field(default_factory=set)  # Of those that a job's batches push to.
+    get_backup: Callable[[], _Backup | None] = lambda: None  # Of the job that has last begun a batch.
 
     def follow_rollback(self) -> None:
         self.rollback_count += 1
         self.undone_modules |= self.saved_modules
+        self.get_backup = lambda: None
 
     def add_final_load(self, table: Table, job_name: str) -> None:
         self.load_recorders[job_name](table)
@@ -176,6 +187,22 @@ def admit_replacement(table: Table) -> None:
             "restores trained values, those are lost; roll back to a checkpoint, and evaluate other values in "
             "copy.deepcopy(model). To apply it anyway, call resume() inside `with chainps.torch.keep_server_rows()`"
         )
+
+
+def record_copy(table: Table) -> None:
+    """Call it when the program copies the values of `table`, as it does before a swap."""
+    if (backup := get_gate(table.client).get_backup()) is not None:
+        backup.record_copy(table)
+
+
+def back_up_values(table: Table, *, is_replacement: bool, is_state: bool = False) -> None:
+    """Call it last before each load, replacement or edit."""
+    if (backup := get_gate(table.client).get_backup()) is None:
+        return
+    if is_state or table.client._get_push_window() is None:  # A restart could not make this write again after the undo.
+        backup.drop_backup()
+    else:
+        backup.prepare_write(table, is_replacement=is_replacement)
 
 
 def admit_read(table: Table) -> None:

@@ -141,6 +141,7 @@ class ModuleSetup:
             self._check_later_write(table, operator_name, is_replacement=is_assignment and rows is None)
             if is_assignment and rows is None and operator_name != "reset_parameters":
                 job_gate.admit_replacement(table)
+            job_gate.back_up_values(table, is_replacement=is_assignment and rows is None)
         return False
 
     def add_write(self, table: Table, description: str, extent: object = None, first_row: int = 0) -> None:

@@ -20,7 +20,7 @@ from chainps.torch.server_tables.record import ORIGIN_ROW, encode_integer, encod
 
 class _Start(NamedTuple):
     step_count: int  # The client's number of optimizer steps.
-    pushes: dict[tuple[int, bool], int]  # The result of `_list_pushes` for all tables.
+    pushes: dict[tuple[int, bool], int]  # The result of `list_pushes` for all tables.
 
 
 _starts: weakref.WeakKeyDictionary[Client, dict[int, _Start]] = weakref.WeakKeyDictionary()  # By table id.
@@ -38,12 +38,12 @@ def record_training(table: Table, row_count: int) -> None:
             write_records(client, {table: fields})
         publish_rank_worker(client)
         start = next((start for start in starts.values() if start.step_count == client._optimizer_step_count), None)
-        starts[table._native.get_id()] = start or _Start(client._optimizer_step_count, _list_pushes(client, None))
+        starts[table._native.get_id()] = start or _Start(client._optimizer_step_count, list_pushes(client, None))
 
 
 def list_trainers(table: Table) -> set[int]:
     """The servers' own record includes raw pushes, and that of the system table outlasts a restore."""
-    pushes = _list_pushes(table.client, table._native)
+    pushes = list_pushes(table.client, table._native)
     return {worker for worker, is_gradient in pushes if is_gradient} | read_trainers(table)
 
 
@@ -51,7 +51,7 @@ def count_other_trainers(table: Table) -> int:
     if (start := _find_start(table)) is None:
         workers = list_trainers(table)
     else:
-        pushes = _list_pushes(table.client, table._native)
+        pushes = list_pushes(table.client, table._native)
         workers = {key[0] for key, number in pushes.items() if number > start.pushes.get(key, 0)}
     return len(remove_rank_workers(table.client, workers))
 
@@ -70,7 +70,7 @@ def _find_start(table: Table) -> _Start | None:
     return start if start is not None and table.client._optimizer_step_count > start.step_count else None
 
 
-def _list_pushes(client: Client, table: _native.Table | None) -> dict[tuple[int, bool], int]:
+def list_pushes(client: Client, table: _native.Table | None) -> dict[tuple[int, bool], int]:
     """Returns numbers that grow with each push of the latest workers, by their hash and whether it has gradients."""
     native = client._native
     return {

@@ -76,6 +76,8 @@ def apply_loads(setup: ModuleSetup, loads: list[Load]) -> None:
     if is_change:
         if not loads[0].is_state:
             job_gate.admit_replacement(loads[0].table)
+        for load in loads:
+            job_gate.back_up_values(load.table, is_replacement=True, is_state=load.is_state)
         load_once(loads[0].table, lambda: _write_changes(_list_changes(loads)))
 
 

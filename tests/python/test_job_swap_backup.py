@@ -1,0 +1,153 @@
+"""A restart returns to the trained values if a batch was interrupted while it had swapped others in."""
+
+import contextlib
+import copy
+import itertools
+
+import pytest
+import torch
+from job_support import (
+    SimulatedCrashError,
+    build_counter,
+    crash_if,
+    increment_counter,
+    load_counter,
+    open_attempt,
+    read_counts,
+)
+
+import chainps
+from chainps.torch import Dense, Optimizer, overwrite_server_rows, resume
+from chainps.torch.jobs.swap_backup import SwapBackup
+
+pytestmark = pytest.mark.usefixtures("configure_torch")
+
+ID = torch.tensor(0)
+
+
+@contextlib.contextmanager
+def swap_by_loads(model):
+    backup = copy.deepcopy(model.state_dict())
+    with overwrite_server_rows():
+        model.load_state_dict({key: torch.full_like(value, 100) for key, value in backup.items()})
+    yield
+    with overwrite_server_rows():
+        model.load_state_dict(backup)
+
+
+@contextlib.contextmanager
+def swap_by_copies(model):
+    backups = [parameter.detach().clone() for parameter in model.parameters()]
+    with overwrite_server_rows():
+        for parameter in model.parameters():
+            parameter.data.fill_(50)
+            parameter.data.mul_(2)
+        yield
+        for parameter, backup in zip(model.parameters(), backups, strict=True):
+            parameter.data.copy_(backup)
+
+
+def iterate_batches(client, name, job, is_queue):
+    if not is_queue:
+        return job.iterate_batches(range(3))
+    (queue := client.create_queue(name)).add_shards(["only"])
+    queue.seal()
+    return job.iterate_batches(queue, lambda _, start_index: range(start_index, 3))
+
+
+def evaluate_other_values(cluster, name, *, has_crash, swap=swap_by_loads, is_dense=False, is_queue=False):
+    with open_attempt(cluster, name) as client:
+        model = build_counter(client, name, is_dense)[0]
+        for index in iterate_batches(client, name, resume(client, {}), is_queue):
+            increment_counter(model)
+            if index == 1:
+                with swap(model):
+                    assert model(ID).item() == 100
+                    crash_if(has_crash)
+
+
+def list_backups(client):
+    return [table.name for table in client.list_tables() if "/.swap/" in table.name]
+
+
+@pytest.mark.parametrize("swap", [swap_by_loads, swap_by_copies])
+@pytest.mark.parametrize(("is_dense", "is_queue"), [(False, False), (True, False), (False, True)])
+def test_crash_during_a_swap_keeps_the_trained_values(cluster, client, name, swap, is_dense, is_queue):
+    old_backups = list_backups(client)
+    for has_crash in (True, True, False):
+        evaluate_other_values(cluster, name, has_crash=has_crash, swap=swap, is_dense=is_dense, is_queue=is_queue)
+    assert build_counter(client, name, is_dense)[0](ID).item() == 3
+    assert list_backups(client) == old_backups
+
+
+def test_crash_before_any_write_of_a_swap_keeps_the_trained_values(cluster, name):
+    """Each run gets one write further, in a layer of two tensors."""
+
+    def run_program(write_count):
+        with open_attempt(cluster, name) as client:
+            layer = torch.nn.Linear(1, 1)
+            for parameter in layer.parameters():
+                torch.nn.init.zeros_(parameter)
+            model = Dense(layer, client=client, name=name, optimizer=chainps.SGD(1))
+            send_write, counter = client._send_write, itertools.count()
+            for _ in resume(client, {}).iterate_batches(range(1)):
+                model(torch.ones(1)).neg().sum().backward()
+                Optimizer(model).step()
+                client._send_write = lambda *args, **kwargs: (
+                    crash_if(next(counter) == write_count) or send_write(*args, **kwargs)
+                )
+                with swap_by_loads(model):
+                    assert model(torch.ones(1)).item() == 200
+            return model(torch.ones(1)).item()
+
+    assert [run_program(write_count) for write_count in range(7)] == [None] * 6 + [2]
+
+
+@pytest.mark.parametrize("sequel", ["crash", "push", "close", "epoch", "run_once"])
+def test_permanent_overwrite_after_a_copy_is_applied_once(cluster, name, sequel):
+    for is_restart in (False, True):
+        with open_attempt(cluster, name) as client:
+            model, job = build_counter(client, name, False)[0], resume(client, {})
+            assert not is_restart or read_counts(cluster, name, 1) == [{"crash": 1, "push": 11}.get(sequel, 10)]
+            for _ in job.iterate_batches(range(1)):
+                increment_counter(model)
+                load_counter(model, model.weight.detach().clone().item() * 10)
+                if sequel == "push":
+                    increment_counter(model)
+                crash_if(sequel in ("crash", "push") and not is_restart)
+                break
+            if sequel == "epoch":
+                next(job.iterate_batches(range(1), epoch=1))
+            elif sequel == "run_once":
+                job.run_once("end", lambda: None)
+            crash_if(sequel != "close")
+    assert read_counts(cluster, name, 1) == [11 if sequel == "push" else 10]
+
+
+def test_restart_refuses_to_undo_a_swap_that_another_worker_has_trained_on(cluster, client, name):
+    evaluate_other_values(cluster, name, has_crash=True)
+    client.get_table(name).push([0], [[0]])
+    for _ in range(2):
+        with pytest.raises(chainps.ConflictError, match="between two overwrites"):
+            evaluate_other_values(cluster, name, has_crash=False)
+
+
+@pytest.mark.parametrize("error", [chainps.ResourceExhaustedError, chainps.TimeoutError])
+def test_swap_continues_without_a_backup(cluster, name, monkeypatch, caplog, error):
+    def refuse_backup(*_):
+        raise error("no backup")
+
+    monkeypatch.setattr(SwapBackup, "_add_table", refuse_backup)
+    evaluate_other_values(cluster, name, has_crash=False)
+    assert read_counts(cluster, name, 1) == [3]
+    assert "without a backup" in caplog.text
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="it makes the calls of a program that saves and then loads for good")
+def test_crash_during_a_swap_without_a_job_keeps_the_trained_values(cluster, name):
+    with open_attempt(cluster, name) as client:
+        increment_counter(model := build_counter(client, name, False)[0])
+        with swap_by_loads(model):
+            raise SimulatedCrashError
+    with cluster.connect(name) as client:
+        assert build_counter(client, name, False)[0](ID).item() == 1
