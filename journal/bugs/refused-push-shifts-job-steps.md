@@ -9,3 +9,4 @@
 - **Tests.** `test_push_to_another_table_after_an_invalid_one_is_applied_once`, `test_push_after_a_step_above_max_gradient_norm_is_applied_once`.
 - **Remaining limit.** If the refusal does not recur, an unrelated next push to the same tables still looks like a replacement, and a replacement with other tables
   like an unrelated push. Both make the same calls as the other reading, so pushes are then skipped by position.
+- **Later.** [push-after-a-refused-one.md](push-after-a-refused-one.md) narrows that limit.

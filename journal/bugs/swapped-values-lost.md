@@ -1,6 +1,6 @@
 # A crash loses the trained values while others are swapped in
 
-**Found by.** An independent, model-run check of the clients. Two more broke both fixes, so the bug is **open**.
+**Found by.** An independent, model-run check of the clients. Two more broke both fixes, and the bug is still **open** without a job, and with several ranks.
 
 **Symptom.** `backup = weight.clone(); weight.copy_(average); evaluate(); weight.copy_(backup)`, killed during the evaluation. The restart took the
 average for its backup, and trained on from it.
@@ -32,6 +32,7 @@ alternative, so the old bug was judged the lesser one.
 
 For the write after an epoch, which only the first fix covered, see write-after-epoch-repeated.md.
 
-**Tests.** `tests/python/test_job_swaps.py` has the expected failure, and the programs that the two fixes broke.
+**Tests.** `tests/python/test_job_swaps.py` has the programs that the two fixes broke.
 
-**Later.** A job now raises at the restart; see ../undetected-mistakes.md. The expected failure is `test_crash_during_a_swap_keeps_the_trained_values`.
+**Later.** A job now raises at the restart; see ../undetected-mistakes.md. With one rank it then got a third fix, which restores the values: ../swap-backup.md.
+The expected failure is `test_crash_during_a_swap_without_a_job_keeps_the_trained_values`.

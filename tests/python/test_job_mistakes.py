@@ -3,6 +3,7 @@
 import copy
 import types
 
+import numpy as np
 import pytest
 import torch
 from job_support import (
@@ -319,3 +320,40 @@ def test_damaged_size_of_a_saved_state_is_refused_before_it_is_allocated(cluster
     client.flush()
     with pytest.raises(chainps.InvalidArgumentError, match="is damaged"):
         train_epoch(cluster, name, SAMPLES[:1])
+
+
+class CustomSamples(torch.utils.data.Dataset):
+    def __init__(self, order, make_column):
+        self.column, self.get_sample = make_column(order), order.__getitem__
+        self.negative_ids = torch.randint(2**40, (len(order),))
+
+    def __len__(self):
+        return len(self.negative_ids)
+
+    def __getitem__(self, index):
+        return self.get_sample(index)
+
+
+@pytest.mark.parametrize(
+    "make_column",
+    [
+        lambda order: [(f"/{id(order)}/{index}.png", 0) for index in order],
+        lambda order: [{"user": index} for index in order],
+        lambda order: np.array(order).astype(str),
+        lambda order: np.array(order)[:, None],
+        lambda order: torch.tensor(order).bfloat16(),
+    ],
+)
+def test_custom_dataset_in_another_order_is_refused(cluster, name, make_column):
+    def run_program(order, has_crash):
+        with open_attempt(cluster, name) as client:
+            table = client.create_table(name, 1, **COUNTER_OPTIONS)
+            for index in resume(client, {}).iterate_batches(CustomSamples(order, make_column)):
+                table.push([index], [[-1]])
+                crash_if(has_crash)
+
+    run_program([0, 1, 2], True)
+    with pytest.raises(chainps.ConflictError, match="another order"):
+        run_program([2, 1, 0], False)
+    run_program([0, 1, 2], False)
+    assert read_counts(cluster, name, 3) == [1] * 3

@@ -255,3 +255,17 @@ def test_pulls_of_another_thread_reuse_storages_instead_of_freeing_them(client, 
     assert view.item() == 4
     assert not any(storage.expired() for storage in storages)
     assert len(set(storages)) == 3
+
+
+@pytest.mark.parametrize("make_alias", [lambda p: p.data, lambda p: p.detach(), lambda p: p.data[1:, 0]])
+def test_alias_of_a_parameter_follows_other_workers(cluster, client, name, make_alias):
+    layer = torch.nn.Embedding.from_pretrained(torch.zeros(2, 1), freeze=False)
+    model = Dense(layer, client=client, name=name, optimizer=chainps.SGD(1))
+    model(torch.arange(2)).neg().sum().backward()
+    Optimizer(model).step()
+    alias = make_alias(layer.weight)
+    with cluster.connect() as other_client:
+        other_client.get_table(f"{name}.weight").push(None, [[-1], [-5]])
+    assert model(torch.tensor(1)).item() == alias.flatten()[-1].item() == 6
+    alias.mul_(2)
+    assert client.get_table(f"{name}.weight").pull()[1].item() == 12

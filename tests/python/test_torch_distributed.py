@@ -1193,6 +1193,22 @@ def test_overflow_on_one_rank_skips_both_steps_of_all_ranks(run_ranks, name, key
     assert run_ranks(overflow_on_one_rank, name, key, is_wrapped) == [[0, 0, 0]] * 2
 
 
+def overflow_after_the_common_pass(client, rank, name):
+    model = nn.Sequential(build_counters(client, name, 2), nn.Linear(1, 1))
+    nn.init.zeros_((tower := model[1]).bias)
+    optimizers, scaler = [Optimizer(model), torch.optim.SGD(tower.parameters(), 1)], torch.amp.GradScaler("cpu")
+    scaler.scale((_wrapper := DistributedDataParallel(model))(torch.tensor([rank]))).sum().backward()
+    scaler.scale(model[0]([0]) * (float("inf") if rank else 1)).sum().backward()
+    for action in (scaler.unscale_, scaler.step):
+        for optimizer in optimizers:
+            action(optimizer)
+    return tower.bias.item()
+
+
+def test_overflow_in_a_pass_of_one_rank_keeps_the_replicas_equal(run_ranks, name):
+    assert run_ranks(overflow_after_the_common_pass, name) == [-1, -1]
+
+
 def overflow_own_table(client, rank, name):
     embedding, own_embedding = build_counters(client, name, 2), build_counters(client, f"{name} {rank}", 2)
     nn.init.zeros_((tower := nn.Linear(1, 1)).bias)

@@ -32,15 +32,19 @@ def test_other_copied_initial_values_are_applied_or_refused(cluster, name):
             assert model(torch.tensor(0)).item() == value
 
 
-@mark_wrong_result("a job does not read a custom dataset to compare it")
+@mark_wrong_result("a job compares only the attributes of a custom dataset")
 def test_custom_dataset_in_another_order_is_trained_once_or_refused(cluster, name):
-    class Samples(list):
-        pass
+    class Samples:  # As if it read a file that has been shuffled.
+        def __len__(self):
+            return 3
+
+        def __getitem__(self, index):
+            return order[index]
 
     for order in ([0, 1, 2], [2, 1, 0]):
         with allow_refusal(), open_attempt(cluster, name) as client:
             table = client.create_table(name, 1, **COUNTER_OPTIONS)
-            for index in resume(client, {}).iterate_batches(Samples(order)):
+            for index in resume(client, {}).iterate_batches(Samples()):
                 table.push([index], [[-1]])
                 crash_if(order[0] == 0)
             assert read_counts(cluster, name, 3) == [1] * 3
@@ -69,16 +73,6 @@ def test_nonlinear_edit_keeps_a_simultaneous_push(cluster, client, name, monkeyp
     with allow_refusal():
         model.weight.data.clamp_(max=0.5)
     assert read_counts(cluster, name, 1) in ([-4], [-4.5])
-
-
-@mark_wrong_result("a pull replaces the data of the parameter")
-def test_alias_of_a_dense_parameter_follows_other_workers(cluster, client, name):
-    model, layer = build_counter(client, name, True)
-    increment_counter(model)
-    alias = layer.weight.data
-    with cluster.connect() as other_client:
-        other_client.get_table(f"{name}.weight").push(None, [[-5]])
-    assert model(torch.tensor(0)).item() == alias.item()
 
 
 def write_different_values(client, rank, name):

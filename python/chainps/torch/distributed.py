@@ -9,6 +9,7 @@ import collections
 import contextlib
 import dataclasses
 import functools
+import math
 import weakref
 from collections.abc import Iterator, Mapping
 from typing import Any, TypeAlias
@@ -138,7 +139,8 @@ class _GradientExchange:
         common_keys = set(other_parameters).intersection(*(report.keys for report in reports))
         optimized_keys = common_keys.intersection(*(report.optimized_keys for report in reports))
         for key, parameter in other_parameters.items():
-            parameter.has_common_optimizer = key in optimized_keys
+            norms = norms_by_key.get(key, {}).values()
+            parameter.has_common_overflow = key in optimized_keys and not all(map(math.isfinite, norms))
             has_gradient = any(key in report.layouts for report in reports)
             if has_gradient or parameter.is_read:  # The gradient of a parameter that was read may still be on its way.
                 parameter.backward_group = self._wrapper.process_group
@@ -225,7 +227,7 @@ def _set_average_gradient(parameter: ServerParameter, gradients: list[_Gradient]
         for term in terms:
             average += ServerGradient(term, parameter.shape).materialize()
     rows.values = average.to(rows.values)
-    rows.is_averaged = True
+    rows.is_averaged, parameter.has_common_overflow = True, not math.isfinite(average.sum())
     parameter.grad = ServerGradient(rows, parameter.shape)
 
 

@@ -412,6 +412,7 @@ class Job:
             )
             self._record.is_epoch_closed = False
         self._record.data_identity = identity
+        self._record.order_checksums = batches.order_checksums if isinstance(batches, EpochBatches) else {}
         self._check_current_epoch(epoch)
         return batches.unit_count > 0
 
@@ -431,7 +432,10 @@ class Job:
     def _check_data(self, epoch: int, batches: EpochBatches | Stream) -> None:
         identity = self._record.data_identity
         is_comparable = isinstance(batches, EpochBatches) or self._ranks.rank == 0  # A loader belongs to its rank.
-        if identity and is_comparable and not self._accepts_differences and not batches.has_data(identity):
+        if not identity or not is_comparable or self._accepts_differences:
+            return
+        is_reordered = isinstance(batches, EpochBatches) and batches.is_reordered(self._record.order_checksums)
+        if is_reordered or not batches.has_data(identity):
             raise ConflictError(
                 f"job {self.name!r} began epoch {epoch} with other items, another order or length, or another batch "
                 "size, and could skip the wrong ones; seed each split and shuffle, or call resume() inside "

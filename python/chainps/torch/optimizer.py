@@ -168,13 +168,14 @@ class Optimizer(torch.optim.Optimizer):
         for group in self.param_groups:
             _check_options(group)
             for parameter in group["params"]:
-                if (rows := self._take_gradient(parameter, step)) is None or has_overflow:
+                if (rows := self._take_gradient(parameter, step)) is None:
                     continue
                 parameters.append(parameter)
                 parameter.begin_training()
                 if rows.is_averaged:
                     averaged_parameters.append(parameter)
-                if not (rows.is_averaged and parameter.is_written_by_other_rank()):
+                # A rank with an overflow still joins the barriers below, because the others may have none.
+                if not has_overflow and not (rows.is_averaged and parameter.is_written_by_other_rank()):
                     ids, values = parameter.prepare_push(rows)
                     updates[parameter.table] = (ids, values if rows.rank_count == 1 else values / rows.rank_count)
                     learning_rates[parameter.table] = self._scale_rate(parameter.table, group["lr"])

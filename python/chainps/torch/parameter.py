@@ -35,7 +35,8 @@ class ServerParameter(torch.nn.Parameter):
     # Whether all ranks take the next optimizer step together, although each pushes its own gradient.
     has_common_step = False
     has_optimizer = False  # Whether a `chainps.torch.Optimizer` has received it.
-    has_common_optimizer = False  # Whether that was so on all ranks in the last common backward pass.
+    # Whether the last common backward pass has shown all ranks, and their optimizers, a gradient that is not finite.
+    has_common_overflow = False
     gradient_job_name: str | None = None  # Of the job whose batch has last added to the gradient.
     has_new_gradient = False  # Whether it has an optimizer, and a backward pass has reached it since the last push.
     is_read = False  # Whether a forward pass has read the values since the last push.

@@ -1,7 +1,8 @@
 """The parameters of a `Dense`. They change their class, so that a forward pass reads them at full speed."""
 
 import contextlib
-from collections.abc import Callable, Iterable, Mapping
+import weakref
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, Protocol
 
 import numpy as np
@@ -44,6 +45,18 @@ class DenseParameter(ServerParameter):
     has_local_values = True
     store: ParameterStore
     key: str  # Its name in the module.
+    aliases: "weakref.WeakValueDictionary[int, torch.Tensor]"  # By id(), those of `data`, `detach()` and their views.
+
+    @contextlib.contextmanager
+    def move_aliases(self) -> Iterator[None]:
+        """Makes the program's aliases follow a replacement of the data in this block, as they follow a local step."""
+        with torch._C.DisableTorchFunctionSubclass():
+            aliases = [alias for alias in list(self.aliases.values()) if _is_alias(alias, self)]
+            old_layout = _describe_layout(self) if aliases else None
+            yield
+            for alias in aliases if aliases and _describe_layout(self) == old_layout else ():
+                if alias.dtype == self.dtype and not alias.is_inference():
+                    alias.data = self.detach().as_strided(alias.shape, alias.stride(), alias.storage_offset())
 
     def __deepcopy__(self, memo: dict[int, object]) -> torch.nn.Parameter:
         """Returns a local parameter."""
@@ -204,6 +217,10 @@ def _find_parameter(tensor: object) -> DenseParameter | None:
     return parameter if isinstance(parameter, DenseParameter) else None
 
 
+def _describe_layout(tensor: torch.Tensor) -> object:
+    return tensor.stride(), tensor.storage_offset(), tensor.untyped_storage().nbytes()
+
+
 def _is_alias(tensor: torch.Tensor, source: torch.Tensor) -> bool:
     return tensor.untyped_storage().data_ptr() == source.untyped_storage().data_ptr()
 
@@ -217,6 +234,7 @@ def _watch_alias(result: Any, source: Any) -> Any:
     if _is_alias(result, source):
         result.__class__ = _WatchedAlias
         result.parameter = parameter  # type: ignore[attr-defined]
+        parameter.aliases[id(result)] = result
     return result
 
 

@@ -108,7 +108,7 @@ class DenseStore:
             self.pull_parameters()
         parameter.__class__ = DenseParameter
         assert isinstance(parameter, DenseParameter)
-        parameter.store, parameter.key = self, key
+        parameter.store, parameter.key, parameter.aliases = self, key, weakref.WeakValueDictionary()
         parameter.register(self.tables[key], self.setup)
         self.parameters[key] = parameter
 
@@ -269,7 +269,8 @@ class DenseStore:
                 torch.clear_autocast_cache()
             elif key in self._stepped_keys or not self._has_known_values(key):
                 # Copying in place would change the graph of an earlier forward pass.
-                self.storage_pool.replace_data(key, parameter, torch.from_numpy(values).to(parameter, copy=True))
+                with parameter.move_aliases() if parameter.aliases else contextlib.nullcontext():
+                    self.storage_pool.replace_data(key, parameter, torch.from_numpy(values).to(parameter, copy=True))
         self._known_values[key] = values  # A signal handler may have pulled meanwhile.
         self._stepped_keys.discard(key)
         self._updating_keys.discard(key)

@@ -6,7 +6,6 @@ Invariant: their gradients are hidden exactly while the innermost running `step(
 
 import dataclasses
 import functools
-import math
 import traceback
 import weakref
 from collections.abc import Callable
@@ -19,7 +18,6 @@ from torch.optim.optimizer import register_optimizer_step_post_hook, register_op
 from chainps.errors import UnsupportedOperationError
 from chainps.torch.module import run_eagerly
 from chainps.torch.optimizer import Optimizer, list_server_parameters
-from chainps.torch.parameter import ServerParameter
 from chainps.torch.ranks import has_other_ranks
 from chainps.torch.state_dicts.aliases import replace_copied_entries
 
@@ -61,28 +59,24 @@ def _unscale_and_share_overflow(self: torch.amp.GradScaler, optimizer: torch.opt
     They replace one optimizer of a torch.nn program, and clipping by their common norm spreads a NaN to all of them.
     Invariant: a local optimizer skips another's overflow only if all ranks see that, or its replicas would diverge.
     """
+    _unscale_gradients(self, optimizer)
     if not self.is_enabled():
         return
-    parameters = list_server_parameters(optimizer) if isinstance(optimizer, Optimizer) else []
-    shares_overflow = not has_other_ranks() or any(map(_has_common_overflow, parameters))
-    _unscale_gradients(self, optimizer)
-    if parameters:
-        self._per_optimizer_states[id(optimizer)] |= {"has_server_parameters": True, "shares_overflow": shares_overflow}
+    if isinstance(optimizer, Optimizer):
+        parameters = list_server_parameters(optimizer)
+        self._per_optimizer_states[id(optimizer)]["has_common_overflow"] = any(
+            p.has_common_overflow for p in parameters
+        )
+        for parameter in parameters:
+            parameter.has_common_overflow = False
     states = [state for state in self._per_optimizer_states.values() if state["stage"] is OptState.UNSCALED]
-    is_shared = any(state.get("shares_overflow") for state in states)
-    targets = [state for state in states if is_shared or "has_server_parameters" in state]
-    if targets and any(flag for state in states for flag in state["found_inf_per_device"].values()):
-        for state in targets:
+    if not (server_states := [state for state in states if "has_common_overflow" in state]):
+        return
+    is_common = any(state["has_common_overflow"] for state in server_states)
+    if is_common or any(flag for state in states for flag in state["found_inf_per_device"].values()):
+        for state in states if is_common or not has_other_ranks() else server_states:
             for flag in state["found_inf_per_device"].values():
                 flag.fill_(1)
-
-
-def _has_common_overflow(parameter: ServerParameter) -> bool:
-    if (rows := parameter.get_gradient_rows()) is None:
-        return False
-    if rows.is_averaged:
-        return not rows.values.isfinite().all()
-    return parameter.has_common_optimizer and not all(map(math.isfinite, (rows.global_reductions or {}).values()))
 
 
 def _refuse_server_state(optimizer: torch.optim.Optimizer, state_dict: dict[str, Any]) -> None:

@@ -1,5 +1,6 @@
 """Divides a dataset into numbered batches that do not depend on the number of ranks."""
 
+import functools
 from collections.abc import Iterable, Sized
 from typing import Any
 
@@ -8,7 +9,7 @@ from torch.utils.data import DataLoader, IterableDataset
 
 from chainps._arguments import check_type, convert_integer
 from chainps.errors import ArgumentTypeError, InvalidArgumentError
-from chainps.torch.jobs.fingerprint import compute_item_checksums, select_sample_indices
+from chainps.torch.jobs.fingerprint import compute_item_checksums, compute_order_checksums, select_sample_indices
 
 
 class EpochBatches:
@@ -64,6 +65,15 @@ class EpochBatches:
         if any(identity[key] != checksum for key, checksum in checksums.items()):
             return False
         return len(self._dataset) == identity["length"] or (len(self._dataset) > identity["length"] and bool(checksums))
+
+    @functools.cached_property
+    def order_checksums(self) -> dict[str, list[int]]:
+        return compute_order_checksums(self._dataset)
+
+    def is_reordered(self, old_checksums: dict[str, list[int]]) -> bool:
+        """Tests for the same entries in another order. Other entries may be right, as with new negative samples."""
+        pairs = [(old_checksums[name], new) for name, new in self.order_checksums.items() if name in old_checksums]
+        return any(old[0] == new[0] and old[1] != new[1] for old, new in pairs)
 
     def load_batches(self, batch_indices: Iterable[int]) -> Iterable[Any]:
         order: Any = range(len(self._dataset))

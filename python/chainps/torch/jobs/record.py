@@ -116,6 +116,7 @@ class JobRecord:
     initial_hyperparameters: dict[str, str] = dataclasses.field(default_factory=dict)
     # Release 0.4.0 lacks the other fields.
     data_identity: dict[str, int] = dataclasses.field(default_factory=dict)  # See EpochBatches.describe_data.
+    order_checksums: dict[str, list[int]] = dataclasses.field(default_factory=dict)  # See EpochBatches.
     pushed_table_ids: list[int] = dataclasses.field(default_factory=list)
     # Like `shard_positions`: the index of a batch that `break` has left, and the offset of its last push by then.
     abandoned_batches: dict[str, dict[str, list[int]]] = dataclasses.field(default_factory=dict)
