@@ -58,7 +58,9 @@ def iterate_batches(client, name, job, is_queue):
 def evaluate_other_values(cluster, name, *, has_crash, swap=swap_by_loads, is_dense=False, is_queue=False):
     with open_attempt(cluster, name) as client:
         model = build_counter(client, name, is_dense)[0]
-        for index in iterate_batches(client, name, resume(client, {}), is_queue):
+        job = resume(client, {})
+        torch.nn.init.zeros_(next(model.parameters()))  # The setup may continue after resume().
+        for index in iterate_batches(client, name, job, is_queue):
             increment_counter(model)
             if index == 1:
                 with swap(model):

@@ -51,6 +51,7 @@ class SwapBackup:
         self._name = f"{JOB_PREFIX}.swap/{store.table._native.get_id()}"
         self._header: _Header | None = None
         self._store: JobStore | None = None
+        self._is_sync_due = False
         self._batch: list[object] = []
         self._window: PushWindow | None = None
         self._copy_indices: dict[str, int] = {}  # By table name: the number of the batch's pushes before the copy.
@@ -77,8 +78,8 @@ class SwapBackup:
                 _restore_changes(Load(table, arrays["ids"], arrays["rows"]))
                 new_ids = np.setdiff1d(new_ids, arrays["ids"])
             _restore_changes(Load(table, new_ids, compute_initial_rows(table, new_ids)))
-        self._header = header
-        self._client.sync()  # Each Dense pulls its values again.
+        self._header, self._is_sync_due = header, True
+        self._client._native.sync(None)
 
     def _can_restore(self, header: _Header, tables: dict[str, Table], name: str) -> bool:
         table_id, old_steps, _ = header.tables[name]
@@ -89,6 +90,9 @@ class SwapBackup:
     def begin_batch(self, batch: list[object], window: PushWindow) -> None:
         """Makes `window` send the writes that `restore_rows` has undone."""
         self._batch, self._window, self._copy_indices = batch, window, {}
+        if self._is_sync_due:  # Each Dense pulls its values again. In `resume`, this would end the modules' setups.
+            self._client.sync()
+            self._is_sync_due = False
         if self._header is not None and self._header.batch == batch:
             offset, (default, by_table) = self._header.offset, window.applied_offsets
             by_table = {name: min(table_offset, offset) for name, table_offset in by_table.items()}
