@@ -279,6 +279,8 @@ void resize_ring(MapDecision& decision, const Observations& observations) {
   const MoveBudget budget(map, observations.share_limits);
   const double even_share = map.replica_count / static_cast<double>(map.ring.size() + servers.size());
   std::erase_if(servers, [&](ServerId server) { return !budget.has_memory_for(server, even_share); });
+  // Only new servers relieve an overload.
+  if (servers.empty() && observations.defers_rebalancing) return;
   for (const ServerId server : servers) {
     map.find_server(server)->state = ServerState::kServing;
     map.ring.push_back(server);

@@ -14,7 +14,8 @@ void assign_spares(MapDecision& decision, const Observations& observations);
 void restore_failure_domains(MapDecision& decision, const Observations& observations);
 
 /// Adds the idle servers to the ring, except as many as were started as spares. Once the map is idle, it drops the
-/// silent servers, and makes their substitutes permanent. Waits for running copies.
+/// silent servers, and makes their substitutes permanent. Waits for running copies and, unless it adds servers,
+/// for the end of an overload.
 void resize_ring(MapDecision& decision, const Observations& observations);
 
 /// Revises the planned chains and, if servers have left the ring, plans merges. A split that a copy prevents is left to

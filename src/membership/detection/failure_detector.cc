@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/containers.h"
 #include "base/log.h"
@@ -12,6 +13,7 @@
 #include "membership/decision/move_budget.h"
 #include "membership/decision/rebuild_decision.h"
 #include "membership/detection/link_faults.h"
+#include "membership/detection/server_speed.h"
 #include "membership/detection/survey_plan.h"
 
 namespace chainps {
@@ -37,6 +39,12 @@ constexpr int kStalledCatalogTimeoutFactor = 2;
 constexpr int kRegistrationTimeoutFactor = 4;
 /// 10 s by default: a restarted process is back by then, and finds the plan unchanged.
 constexpr int kIdleMapTimeoutFactor = 20;
+/// The cluster is overloaded once a server has been saturated for this long, and until none has been for the rest of
+/// kMaxSaturationTime.
+constexpr Duration kOverloadTimeout = 1s;
+constexpr Duration kMaxSaturationTime = 5s;
+/// Workers that never pause saturate any cluster, and uneven shares may be what limits them.
+constexpr Duration kMaxRebalancingDelay = 5min;
 /// Servers that get SIGTERM within this of each other give up their drains before any range moves. The last three would
 /// otherwise receive all replicas, and might have neither the disk space nor the time to save them.
 constexpr Duration kStopDrainDelay = 1s;
@@ -122,6 +130,16 @@ std::set<ServerId> list_silent_servers(const ServerViews& servers, TimePoint now
     }
   }
   return silent_servers;
+}
+
+bool has_saturated_server(const ServerViews& servers, Duration report_lifetime, TimePoint now) {
+  const auto is_busy = [](const ThreadView& thread) {
+    return thread.heartbeat.load.busy_percent >= kSaturatedThreadPercent;
+  };
+  return std::ranges::any_of(std::views::values(servers), [&](const ServerView& server) {
+    return server.is_available() && (server.is_congested() || std::ranges::any_of(server.threads, is_busy)) &&
+           server.is_heard_within(report_lifetime, now);
+  });
 }
 
 /// A server counts as heard if a later process on its data directory is. Each restart of a whole cluster at new
@@ -279,7 +297,7 @@ void FailureDetector::update_map(const ClusterMap& map, TimePoint now) {
         contains_value(map.ring, id) && !is_bug_seeded("stop_drain_moves_at_once")) {
       move_resume_time_ = std::min(now + kStopDrainDelay, first_stop_drain_time_ + kMaxStopDrainDelay);
     }
-    if (server.state == ServerState::kEvicted && map.is_available(id)) suspicion_.record_readmission(server);
+    if (server.state == ServerState::kEvicted && map.is_available(id)) suspicion_.record_readmission(server, now);
     if (server.state != ServerState::kCrashed) server.verdict_time = now;
     if (record != nullptr && server.state != record->state) suspicion_.record_state_change(id, now);
     server.state = record != nullptr ? std::optional(record->state) : std::nullopt;
@@ -320,6 +338,8 @@ void FailureDetector::handle_tick(TimePoint now) {
   if (!hears_half_of_servers(servers_, report_lifetime_, now) && !hears_all_members(now)) cut_off_time_ = now;
   suspicion_.handle_tick(servers_);
   update_link_health(servers_, failure_timeout_, now);
+  const int sign = has_saturated_server(servers_, report_lifetime_, now) ? 1 : -1;
+  saturation_time_ = std::clamp<Duration>(saturation_time_ + sign * kHeartbeatInterval, 0s, kMaxSaturationTime);
   plan_surveys(map_, servers_, get_silence_timeout(), now);
 }
 
@@ -430,7 +450,8 @@ Observations FailureDetector::get_observations(const ClusterMap& map, TimePoint 
       .snapshot_epochs = collect_snapshot_epochs(map, servers_),
       .last_applied_indexes = collect_last_applied_indexes(map, servers_, report_lifetime_, now),
       .has_recent_stop_drain = now < move_resume_time_,
-      .is_map_idle = now - map_time_ >= kIdleMapTimeoutFactor * failure_timeout_};
+      .is_map_idle = now - map_time_ >= kIdleMapTimeoutFactor * failure_timeout_,
+      .defers_rebalancing = saturation_time_ >= kOverloadTimeout && now - map_time_ < kMaxRebalancingDelay};
   crashes_.collect_observations(servers_, now, observations);
   const bool is_current = has_current_view(now);
   observations.merge_reports =

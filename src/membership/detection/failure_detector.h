@@ -84,6 +84,7 @@ class FailureDetector {
   TimePoint move_resume_time_;       // See Observations::has_recent_stop_drain.
   TimePoint first_stop_drain_time_;  // Of those that overlap.
   Duration quarantine_limit_{};      // Lower while a range needs a server.
+  Duration saturation_time_{};       // Rises while a server is saturated, and otherwise falls.
   ClusterMap map_;
   ServerViews servers_;
   std::map<ConnectionId, ServerId> connection_servers_;

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/log.h"
-#include "base/units.h"
 #include "membership/detection/reachability.h"
 
 namespace chainps {
@@ -18,18 +17,6 @@ constexpr Duration kLagTimeConstant = 4s;
 constexpr Duration kLinkFaultRetention = 15s;
 constexpr Duration kMaxCongestion = 2s;
 constexpr int kCongestedTimeoutFactor = 10;
-/// A lower throughput does not explain any lag.
-constexpr uint64_t kMinSaturatedBytesPerSecond = 4 * kMiB;
-
-Duration get_lag_limit(Duration failure_timeout) { return failure_timeout * 2 / 5; }
-
-bool is_fast(const LinkHealth& health, Duration lag_limit) { return health.smoothed_lag < lag_limit / 8; }
-
-/// Under overload, all requests queue at the slowest link, however small its deficit, and an eviction only moves the
-/// queue. A faulty link differs in that it also loses throughput.
-bool is_saturated(const LinkHealth& health) {
-  return health.bytes_per_second >= std::max(kMinSaturatedBytesPerSecond, health.baseline_bytes_per_second / 2);
-}
 
 /// One direction of a link, as `reporter` sees it.
 struct Link {
@@ -98,8 +85,8 @@ std::optional<Link> find_witnessed_fault(const std::vector<Link>& links, const F
   return std::nullopt;
 }
 
-ServerFailure make_link_failure(const ServerView& server, const ServerView& peer, std::string_view condition) {
-  return {server.info.id, ServerState::kEvicted, fmt::format("its link to {} is {}", peer.info.name, condition)};
+ServerFailure make_link_failure(const ServerView& server, const ServerView& peer) {
+  return {server.info.id, ServerState::kEvicted, fmt::format("its link to {} is broken", peer.info.name)};
 }
 
 /// Evicting only the end of the link would make the next chain cross the cut, and stall for another link timeout.
@@ -107,35 +94,22 @@ ServerFailure make_link_failure(const ServerView& server, const ServerView& peer
 std::vector<ServerFailure> evict_side_of_cut(const std::vector<const ServerView*>& working_servers,
                                              const CutSides& sides, const ServerView& kept_end,
                                              const ServerView& evicted_end) {
-  std::vector<ServerFailure> failures = {make_link_failure(evicted_end, kept_end, "broken")};
+  std::vector<ServerFailure> failures = {make_link_failure(evicted_end, kept_end)};
   for (const ServerView* server : working_servers) {
     if (server == &evicted_end || sides.infer_reachability(*server, kept_end) != Reachability::kCut) continue;
     if (server->state == ServerState::kSpare ||
         sides.infer_reachability(*server, evicted_end) == Reachability::kConnected) {
-      failures.push_back(make_link_failure(*server, kept_end, "broken"));
+      failures.push_back(make_link_failure(*server, kept_end));
     }
   }
   return failures;
-}
-
-/// An eviction adds copy traffic, so it helps only if the rest of the cluster is fast and fully replicated.
-bool can_replace_slow_server(const ClusterMap& map, std::vector<Link> links, const ServerView* server,
-                             Duration lag_limit) {
-  std::erase_if(links, [&](const Link& link) { return link.has_end(server); });
-  const size_t fast_count =
-      std::ranges::count_if(links, [&](const Link& link) { return is_fast(link.health, lag_limit); });
-  return 2 * fast_count > links.size() && map.has_redundant_server();
 }
 
 void merge_link_reports(ServerView& server, TimePoint now) {
   for (const ThreadView& thread : server.threads) {
     for (const LinkReport& report : thread.heartbeat.links) {
       LinkHealth& health = server.links[report.peer];
-      if (std::exchange(health.update_time, now) != now) {
-        health.silence = health.lag = health.backlog = {};
-        health.bytes_per_second = 0;
-      }
-      health.bytes_per_second += report.bytes_per_second;
+      if (std::exchange(health.update_time, now) != now) health.silence = health.lag = health.backlog = {};
       health.silence = std::max(health.silence, report.silence);
       health.lag = std::max(health.lag, report.lag);
       health.backlog = std::max(health.backlog, report.backlog);
@@ -155,6 +129,20 @@ bool has_congested_link(const ServerViews& servers, const ServerView& server) {
   });
 }
 
+/// Whether `server` has been silent for `failure_timeout`, and most of its failure domain fell silent at the same time.
+/// Congestion does not explain that.
+bool has_failed_with_domain(const ServerViews& servers, const ServerView& server, Duration failure_timeout,
+                            TimePoint now) {
+  const Duration silence = server.get_silence(now);
+  if (silence < failure_timeout || server.info.failure_domain.empty()) return false;
+  int balance = 0;
+  for (const auto& [id, other] : servers) {
+    if (&other == &server || !other.state || other.info.failure_domain != server.info.failure_domain) continue;
+    balance += std::chrono::abs(other.get_silence(now) - silence) < failure_timeout / 2 ? 1 : -1;
+  }
+  return balance > 1;  // One other server may merely share its machine.
+}
+
 }  // namespace
 
 void update_link_health(ServerViews& servers, Duration failure_timeout, TimePoint now) {
@@ -165,13 +153,14 @@ void update_link_health(ServerViews& servers, Duration failure_timeout, TimePoin
     for (auto& [peer_id, health] : server.links) {
       health.smoothed_lag +=
           (std::min(health.lag, failure_timeout) - health.smoothed_lag) / (kLagTimeConstant / kHeartbeatInterval);
-      if (is_fast(health, get_lag_limit(failure_timeout))) health.baseline_bytes_per_second = health.bytes_per_second;
       if (std::max(health.silence, health.lag) < get_lag_limit(failure_timeout)) continue;
       server.link_fault_times[peer_id] = now;
       if (const auto peer = servers.find(peer_id); peer != servers.end()) peer->second.link_fault_times[id] = now;
     }
   }
   for (auto& [id, server] : servers) {
+    if (server.is_available() && server.is_congested() && has_failed_with_domain(servers, server, failure_timeout, now))
+      server.congestion = {};
     if (!server.is_heard_within(2 * kHeartbeatInterval, now)) continue;  // Congestion may be what silences it.
     const int sign = has_congested_link(servers, server) ? 1 : -1;
     server.congestion = std::clamp<Duration>(server.congestion + sign * kHeartbeatInterval, 0s, kMaxCongestion);
@@ -190,41 +179,30 @@ std::vector<ServerFailure> find_link_failures(const ClusterMap& map, const Serve
   // Both ends are alive, so the link gets the time for two TCP retransmissions or a reconnection.
   const Duration link_timeout = 2 * failure_timeout;
   const std::vector<Link> links = list_links(servers, link_timeout, failure_timeout, now);
-  std::vector<const ServerView*> working_servers;
-  std::optional<CutSides> sides;
-  // Returns the end to keep, and the end to evict.
-  const auto rank_ends = [&](const Link& link) {
-    working_servers = list_working_servers(servers, failure_timeout, now);
-    // Two servers cannot tell which of them is isolated, so those that wait for admission count too.
-    const std::vector<const ServerView*> witnesses =
-        working_servers.size() > 2 ? working_servers : list_heard_servers(servers, failure_timeout, now);
-    sides.emplace(witnesses);
-    const auto get_rank = [&](const ServerView* server) { return get_eviction_rank(map, witnesses, *sides, *server); };
-    return std::ranges::minmax({link.reporter, link.peer}, {}, get_rank);
-  };
-
   // If only one direction is cut, the sending end still receives frames but gets no answer to its ping.
   // A congested network drops TCP's retransmissions too, and an eviction would only add a copy to its load.
   const auto is_silent = [&](const Link& link) {
     const bool is_congested = link.reporter->is_congested() || link.peer->is_congested();
-    return link.health.silence >= (is_congested ? kCongestedTimeoutFactor * failure_timeout : link_timeout);
+    if (is_congested) return link.health.silence >= kCongestedTimeoutFactor * failure_timeout;
+    const auto has_timed_out = [&](const ServerView* end) {
+      return link.health.silence >= end->extend_for_round_trips(link_timeout);
+    };
+    return has_timed_out(link.reporter) && has_timed_out(link.peer);
   };
   const auto is_unanswered = [&](const LinkHealth& health) {
     return std::max(health.silence, health.lag) >= failure_timeout;
   };
-  if (const auto link = find_witnessed_fault(links, is_silent, is_unanswered)) {
-    const auto [kept_end, evicted_end] = rank_ends(*link);
-    return evict_side_of_cut(working_servers, *sides, *kept_end, *evicted_end);
-  }
-
-  const auto is_slow = [&](const LinkHealth& health) {
-    return std::min(health.smoothed_lag, health.lag) >= lag_limit && !is_saturated(health);
-  };
-  const auto link = find_witnessed_fault(links, [&](const Link& other) { return is_slow(other.health); }, is_slow);
+  const auto link = find_witnessed_fault(links, is_silent, is_unanswered);
   if (!link) return {};
-  const auto [kept_end, evicted_end] = rank_ends(*link);
-  if (!can_replace_slow_server(map, links, evicted_end, lag_limit)) return {};
-  return {make_link_failure(*evicted_end, *kept_end, "persistently slow")};
+
+  const std::vector<const ServerView*> working_servers = list_working_servers(servers, failure_timeout, now);
+  // Two servers cannot tell which of them is isolated, so those that wait for admission count too.
+  const std::vector<const ServerView*> witnesses =
+      working_servers.size() > 2 ? working_servers : list_heard_servers(servers, failure_timeout, now);
+  const CutSides sides(witnesses);
+  const auto get_rank = [&](const ServerView* server) { return get_eviction_rank(map, witnesses, sides, *server); };
+  const auto [kept_end, evicted_end] = std::ranges::minmax({link->reporter, link->peer}, {}, get_rank);
+  return evict_side_of_cut(working_servers, sides, *kept_end, *evicted_end);
 }
 
 }  // namespace chainps

@@ -5,8 +5,11 @@
 #include "membership/detection/observations.h"
 #include "membership/detection/server_view.h"
 
-// Failures of servers whose heartbeats still arrive: broken chain links and persistent lag.
+// Failures of servers whose heartbeats still arrive: broken chain links.
 namespace chainps {
+
+/// A link with this lag or silence is impaired.
+constexpr Duration get_lag_limit(Duration failure_timeout) { return failure_timeout * 2 / 5; }
 
 /// Folds the latest heartbeats into `links` and `link_fault_times`. Call it once per kHeartbeatInterval.
 void update_link_health(ServerViews& servers, Duration failure_timeout, TimePoint now);

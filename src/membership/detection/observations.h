@@ -75,7 +75,8 @@ struct Observations {
   std::map<RangeId, LogIndex> last_applied_indexes;  // See RangeConfig::min_rebuilt_index.
   bool has_recent_stop_drain = false;     // The other servers may be about to stop too, so no planned move starts.
   std::set<std::string> backoff_domains;  // Failure domains whose idle servers may not displace a serving one yet.
-  bool is_map_idle = false;  // It has not changed for so long that absent servers are no longer expected back.
+  bool is_map_idle = false;         // It has not changed for so long that absent servers are no longer expected back.
+  bool defers_rebalancing = false;  // The cluster is overloaded, and splits and copies would add to that.
   std::set<ServerId> heard_absent_servers;  // Only while the map is idle. They do not serve, but are still running.
   MapVersion checkpoint_map_version{};      // In which this cluster's newest saved checkpoint began.
   std::set<ServerId>

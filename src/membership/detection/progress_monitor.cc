@@ -163,7 +163,9 @@ Duration ProgressMonitor::get_progress_timeout() const {
 
 std::string ProgressMonitor::describe_map_fault(const ServerView& server, const ServerProgress& progress) const {
   const std::string& error = std::ranges::min_element(server.threads, {}, get_thread_map_version)->heartbeat.map_error;
-  if (progress.map_lag < (error.empty() ? get_progress_timeout() : failure_timeout_ / 2)) return {};
+  const Duration delivery_timeout = server.is_congested() ? kCongestedSilenceFactor * get_progress_timeout()
+                                                          : server.extend_for_round_trips(get_progress_timeout());
+  if (progress.map_lag < (error.empty() ? delivery_timeout : failure_timeout_ / 2)) return {};
   // If most servers lack the map, this manager is the faulty one.
   const ptrdiff_t newer_count =
       available_versions_.end() - std::ranges::upper_bound(available_versions_, progress.map_version);

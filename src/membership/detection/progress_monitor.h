@@ -89,7 +89,7 @@ class ProgressMonitor {
   Duration failure_timeout_;
   Duration silence_timeout_ = failure_timeout_;
   Duration tick_interval_{};
-  SlowServerDetector slow_servers_{map_, servers_, failure_timeout_ / 2};
+  SlowServerDetector slow_servers_{map_, servers_, failure_timeout_};
   std::map<ServerId, ServerProgress> heard_servers_;
   // Summaries of `heard_servers_`, with which each of them is compared.
   std::vector<MapVersion> available_versions_;    // Sorted.

@@ -1,9 +1,12 @@
 #include "membership/detection/server_speed.h"
 
 #include <algorithm>
+#include <ranges>
+#include <tuple>
 #include <vector>
 
 #include "base/test_hooks.h"
+#include "membership/detection/link_faults.h"
 
 namespace chainps {
 namespace {
@@ -20,15 +23,25 @@ double select_percentile(std::vector<Element>& elements, double Element::* field
 
 }  // namespace
 
-SpeedSurvey::SpeedSurvey(const ServerViews& servers, Duration report_lifetime, TimePoint now) {
+SpeedSurvey::SpeedSurvey(const ServerViews& servers, Duration failure_timeout, TimePoint now) {
   for (const auto& [id, server] : servers) {
-    if (server.is_available() && server.is_heard_within(report_lifetime, now) && !server.links.empty())
+    if (server.is_available() && server.is_heard_within(failure_timeout / 2, now) && !server.links.empty())
       add_server(server);
   }
   std::erase_if(paths_, [this](const auto& entry) {
     return !speeds_.contains(entry.first.first) || !speeds_.contains(entry.first.second);
   });
   for (auto& [id, speed] : speeds_) attribute_paths(servers, id, speed);
+  const auto get_lasting_lag = [&](ServerId reporter, ServerId peer) {
+    const auto& links = servers.at(reporter).links;
+    const auto link = links.find(peer);
+    return link != links.end() ? std::min(link->second.lag, link->second.smoothed_lag) : Duration{};
+  };
+  for (auto& [ends, path] : paths_) {
+    path.lag_ms =
+        convert_to_ms(std::min(get_lasting_lag(ends.first, ends.second), get_lasting_lag(ends.second, ends.first)));
+  }
+  attribute_lags(convert_to_ms(get_lag_limit(failure_timeout)));
 }
 
 void SpeedSurvey::add_server(const ServerView& server) {
@@ -67,6 +80,33 @@ void SpeedSurvey::attribute_paths(const ServerViews& servers, ServerId server, S
   speed.loss_percent = select_percentile(paths, &Path::loss_percent, percent);
 }
 
+// Invariant: a lagging path blames one end, and never the healthy neighbour of a server with a known cause. The rank
+// has no measured value, whose noise would make the ends alternate.
+void SpeedSurvey::attribute_lags(double lag_limit_ms) {
+  std::map<ServerId, int> delayed_path_counts;
+  for (const auto& [ends, path] : paths_) {
+    if (path.lag_ms < lag_limit_ms / kSlowOutlierFactor) continue;
+    ++delayed_path_counts[ends.first];
+    ++delayed_path_counts[ends.second];
+  }
+  const auto get_rank = [&](ServerId server) {
+    const bool lacks_cpu =
+        speeds_.at(server).cpu_wait_percent >= kSlowCpuWaitPercent && !is_bug_seeded("lag_blames_neighbour");
+    return std::tuple(lacks_cpu, delayed_path_counts[server], server);
+  };
+  for (const auto& [ends, path] : paths_) {
+    if (path.lag_ms < lag_limit_ms) continue;
+    ServerSpeed& speed = speeds_.at(std::ranges::max(ends.first, ends.second, {}, get_rank));
+    speed.own_lag_ms = std::max(speed.own_lag_ms, path.lag_ms);
+  }
+}
+
+double SpeedSurvey::compute_throughput() const {
+  const auto values = std::views::values(speeds_);
+  std::vector<ServerSpeed> speeds(values.begin(), values.end());
+  return speeds.empty() ? 0 : select_percentile(speeds, &ServerSpeed::link_bytes_per_second, 50);
+}
+
 std::optional<ServerSpeed> SpeedSurvey::compute_baseline(ServerId server) const {
   // One server hardly moves the quartiles of more, and under overload each server needs a baseline at each tick.
   constexpr size_t kMinCommonBaselineCount = 32;
@@ -87,6 +127,7 @@ std::optional<ServerSpeed> SpeedSurvey::compute_baseline_without(ServerId server
   }
   return ServerSpeed{.delay_ms = select_percentile(paths, &Path::delay_ms, 75),
                      .loss_percent = select_percentile(paths, &Path::loss_percent, 75),
+                     .own_lag_ms = select_percentile(paths, &Path::lag_ms, 75),
                      .busy_percent = select_percentile(speeds, &ServerSpeed::busy_percent, 75),
                      .cpu_percent = select_percentile(speeds, &ServerSpeed::cpu_percent, 75),
                      .cpu_wait_percent = select_percentile(speeds, &ServerSpeed::cpu_wait_percent, 75),

@@ -21,8 +21,6 @@ struct LinkHealth {
   Duration lag{};
   Duration backlog{};
   Duration smoothed_lag{};
-  uint64_t bytes_per_second = 0;           // The sum over the threads.
-  uint64_t baseline_bytes_per_second = 0;  // When the link last had no lag.
   TimePoint update_time;
 };
 
@@ -55,9 +53,12 @@ struct ServerView {
   bool is_removed = false;                  // Remains true when the map no longer lists it.
   TimePoint admission_time;                 // When a map last made it available.
   TimePoint last_silent_time;               // When its silence last exceeded the failure timeout.
-  // The state of Suspicion. Both durations decay exponentially.
+  // The state of Suspicion. The durations decay exponentially.
   Duration peak_jitter{};
+  Duration peak_predicted_jitter{};  // From its own reports about its CPU and its network.
   Duration backoff_timeout{};
+  TimePoint eviction_time;
+  Duration eviction_timeout{};                    // Its timeout at `eviction_time`, or 0 if it was not silent.
   std::optional<TimePoint> long_gap_time;         // When a silence of at least the minimum timeout last ended.
   std::optional<TimePoint> silent_eviction_time;  // Earlier heartbeats no longer show that it is alive.
   std::map<ServerId, LinkHealth> links;
@@ -118,6 +119,18 @@ struct ServerView {
     Duration delay{};
     for (const ThreadView& thread : threads) delay = std::max(delay, thread.heartbeat.disk_delay);
     return delay;
+  }
+  /// Returns `timeout`, extended by up to as much again if even its fastest path has long round trips. A new connection
+  /// takes several of them, and so does each large message while TCP's window grows.
+  [[nodiscard]] Duration extend_for_round_trips(Duration timeout) const {
+    constexpr int kRoundTripCount = 16;
+    std::optional<Duration> min_delay;
+    for (const ThreadView& thread : threads) {
+      for (const LinkReport& link : thread.heartbeat.links) {
+        if (link.path_delay > 0s) min_delay = std::min(min_delay.value_or(link.path_delay), link.path_delay);
+      }
+    }
+    return std::clamp(kRoundTripCount * min_delay.value_or(0s), timeout, 2 * timeout);
   }
   /// Returns its latest report about `range`, which may be of another epoch, or null.
   [[nodiscard]] const ReplicaReport* find_report(const RangeConfig& range) const {

@@ -11,7 +11,11 @@ namespace {
 
 constexpr int kJitterFactor = 3;
 constexpr Duration kJitterTimeConstant = 4s;
+constexpr Duration kPredictionTimeConstant = 1s;
 constexpr Duration kBackoffTimeConstant = 2min;
+/// A server that returns this soon after it was evicted for silence was merely late.
+constexpr Duration kMaxShortAbsence = 5s;
+constexpr Duration kCommonBackoffTimeConstant = 10min;
 /// A start, a resize or the failure of a zone changes the states of at least this many servers in a row. Their maps,
 /// handshakes and copies delay all servers at once, before the measured jitter can show it.
 constexpr size_t kMinBurstChangeCount = 16;
@@ -21,6 +25,25 @@ constexpr Duration kBurstTimeout = 3s;
 constexpr size_t kMinTailJitterCount = 32;
 /// In an overloaded cluster of that size, the longest silence of a live server is up to this multiple of the median's.
 constexpr int kOverloadJitterFactor = 10;
+/// A thread that waits for a CPU all the time is expected to be this late. Hosts take CPU time in bursts.
+constexpr Duration kStarvedThreadJitter = 3 * kHeartbeatInterval;
+
+/// Returns the jitter that the latest reports of `server` let expect, before any heartbeat has been late. A packet that
+/// is lost takes another round trip. The fastest link counts, so that a failed neighbour extends no timeout.
+Duration predict_jitter(const ServerView& server) {
+  Duration jitter{};
+  std::optional<Duration> min_lag;
+  for (const ThreadView& thread : server.threads) {
+    const ThreadLoad& load = thread.heartbeat.load;
+    const uint32_t cpu_wait_percent = load.busy_percent - std::min(load.busy_percent, load.cpu_percent);
+    jitter = std::max(jitter, kStarvedThreadJitter * cpu_wait_percent / 100);
+    for (const LinkReport& link : thread.heartbeat.links) {
+      const Duration lag = std::max(link.path_delay, link.lag - link.silence);
+      min_lag = std::min(min_lag.value_or(lag), lag);
+    }
+  }
+  return std::max(jitter, min_lag.value_or(Duration{}));
+}
 
 }  // namespace
 
@@ -33,10 +56,15 @@ void Suspicion::record_heartbeat_gap(ServerView& server, Duration gap, TimePoint
 void Suspicion::record_eviction(ServerView& server, TimePoint now) const {
   if (server.get_silence(now) >= min_timeout_ && !is_bug_seeded("evicted_server_stays_heard"))
     server.silent_eviction_time = now;
+  server.eviction_timeout = was_recently_silent(server, now) ? get_timeout(server) : Duration{};
+  server.eviction_time = now;
 }
 
-void Suspicion::record_readmission(ServerView& server) const {
+void Suspicion::record_readmission(ServerView& server, TimePoint now) {
   if (!is_bug_seeded("no_timeout_backoff")) server.backoff_timeout = 2 * get_timeout(server);
+  // In a large cluster, the next server to be late is another one.
+  if (is_large_cluster_ && now - server.eviction_time < kMaxShortAbsence && !is_bug_seeded("no_common_backoff"))
+    common_backoff_timeout_ = std::max(common_backoff_timeout_, 2 * server.eviction_timeout);
 }
 
 void Suspicion::record_state_change(ServerId server, TimePoint now) {
@@ -51,15 +79,22 @@ void Suspicion::handle_tick(ServerViews& servers) {
   for (auto& [id, server] : servers) {
     if (!is_bug_seeded("jitter_never_decays"))
       server.peak_jitter -= server.peak_jitter / (kJitterTimeConstant / kHeartbeatInterval);
+    server.peak_predicted_jitter -= server.peak_predicted_jitter / (kPredictionTimeConstant / kHeartbeatInterval);
+    if (!is_bug_seeded("jitter_is_not_predicted")) {
+      server.peak_predicted_jitter =
+          std::max(server.peak_predicted_jitter, std::min(predict_jitter(server), max_timeout_ / 2));
+    }
     if (!is_bug_seeded("backoff_never_decays"))
       server.backoff_timeout -= server.backoff_timeout / (kBackoffTimeConstant / kHeartbeatInterval);
     if (server.state == ServerState::kServing) jitters.push_back(server.peak_jitter);
   }
-  const auto common = jitters.begin() + std::ssize(jitters) * (jitters.size() < kMinTailJitterCount ? 8 : 15) / 16;
+  is_large_cluster_ = jitters.size() >= kMinTailJitterCount;
+  common_backoff_timeout_ -= common_backoff_timeout_ / (kCommonBackoffTimeConstant / kHeartbeatInterval);
+  const auto common = jitters.begin() + std::ssize(jitters) * (is_large_cluster_ ? 15 : 8) / 16;
   std::ranges::nth_element(jitters, common);
   common_jitter_ = jitters.empty() ? Duration{} : *common;
   overload_timeout_ = {};
-  if (jitters.size() < kMinTailJitterCount || is_bug_seeded("overload_is_ignored")) return;
+  if (!is_large_cluster_ || is_bug_seeded("overload_is_ignored")) return;
   const auto median = jitters.begin() + std::ssize(jitters) / 2;
   std::nth_element(jitters.begin(), median, common);
   overload_timeout_ = kOverloadJitterFactor * *median;
@@ -68,8 +103,8 @@ void Suspicion::handle_tick(ServerViews& servers) {
 Duration Suspicion::get_timeout(const ServerView& server) const {
   const Duration jitter = std::max(is_bug_seeded("own_jitter_is_ignored") ? Duration{} : server.peak_jitter,
                                    is_bug_seeded("median_jitter_is_ignored") ? Duration{} : common_jitter_);
-  const Duration timeout = kHeartbeatInterval + kJitterFactor * jitter;
-  return std::min(std::max({timeout, server.backoff_timeout, min_timeout_}), max_timeout_);
+  const Duration timeout = kHeartbeatInterval + kJitterFactor * std::max(jitter, server.peak_predicted_jitter);
+  return std::min(std::max({timeout, server.backoff_timeout, common_backoff_timeout_, min_timeout_}), max_timeout_);
 }
 
 bool Suspicion::is_overdue(const ServerView& server, TimePoint now) const {

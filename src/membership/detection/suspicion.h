@@ -9,8 +9,8 @@
 namespace chainps {
 
 /// Suspects a silent server before the failure timeout. A wrong suspicion costs only a catch-up, so each server's
-/// timeout is just above the recent jitter of its heartbeats, and doubles whenever it returns from an eviction.
-/// See journal/short-absences.md.
+/// timeout is just above the recent or predicted jitter of its heartbeats, and doubles whenever it returns from an
+/// eviction. See journal/short-absences.md.
 class Suspicion {
  public:
   Suspicion(Duration min_timeout, Duration max_timeout) : min_timeout_(min_timeout), max_timeout_(max_timeout) {}
@@ -18,7 +18,7 @@ class Suspicion {
   /// `gap` is the time between two heartbeats of one thread.
   void record_heartbeat_gap(ServerView& server, Duration gap, TimePoint now) const;
   void record_eviction(ServerView& server, TimePoint now) const;
-  void record_readmission(ServerView& server) const;
+  void record_readmission(ServerView& server, TimePoint now);
   void record_state_change(ServerId server, TimePoint now);
   /// Call it every kHeartbeatInterval.
   void handle_tick(ServerViews& servers);
@@ -48,6 +48,8 @@ class Suspicion {
   Duration max_timeout_;
   Duration common_jitter_{};
   Duration overload_timeout_{};
+  Duration common_backoff_timeout_{};
+  bool is_large_cluster_ = false;
   // The latest run of state changes, none of which was kBurstTimeout after the one before.
   std::set<ServerId> changed_servers_;  // Only as many as make a burst.
   TimePoint last_change_time_;

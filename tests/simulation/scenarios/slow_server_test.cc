@@ -19,8 +19,7 @@ SimulatedServer& replace_slow_member(Scenario& scenario, Slowdown slowdown) {
   scenario.train_for(1s);
   SimulatedServer& server = scenario.get_member(kMiddle);
   slow_down_server(scenario, server, slowdown);
-  // The workers send so few packets that a loss rate takes longer to show.
-  scenario.train_for(slowdown == Slowdown::kLoss ? 15s : 5s);
+  scenario.train_for(15s);
   EXPECT_EQ(get_listed_state(scenario, server), ServerState::kEvicted);
   return server;
 }
@@ -28,7 +27,7 @@ SimulatedServer& replace_slow_member(Scenario& scenario, Slowdown slowdown) {
 void expect_no_replacement(Scenario& scenario) {
   scenario.train_for(3s);  // The start of a delay is a silence, which may cause a short absence.
   const MapVersion version = scenario.cluster.get_map().version;
-  scenario.train_for(6s);
+  scenario.train_for(15s);
   EXPECT_EQ(scenario.cluster.get_map().version, version);
   EXPECT_TRUE(std::ranges::all_of(scenario.cluster.get_map().servers, &ServerRecord::is_available));
 }
@@ -46,6 +45,54 @@ TEST(SlowServer, IsReplacedAndStaysOut) {
     options.cluster.min_failure_timeout = 200ms;  // An eviction for the silence at the start would hide the slowness.
     run_scenario(options, script, 4);
   }
+}
+
+TEST(SlowServer, IsReplacedWithTheDefaultTimeout) {
+  for (const Slowdown slowdown : {Slowdown::kDelay, Slowdown::kLoss, Slowdown::kCpu}) {
+    const auto script = [&](Scenario& scenario) {
+      scenario.train_for(1s);
+      SimulatedServer& server = scenario.get_member(kMiddle);
+      slow_down_server(scenario, server, slowdown);
+      scenario.train_for(15s);
+      scenario.expect_progress(20ms);
+      // It is a spare if the silence at the start of the fault has evicted it.
+      EXPECT_FALSE(contains_value(scenario.cluster.get_map().ring, server.info.id));
+    };
+    run_scenario(make_slow_server_options(1), script, 2);
+  }
+}
+
+TEST(SlowServer, ReturnsOnceACrashFindsNoSpare) {
+  const auto script = [](Scenario& scenario) {
+    const SimulatedServer& server = replace_slow_member(scenario, Slowdown::kDelay);
+    scenario.get_member(kHead).crash();
+    scenario.train_for(1s);
+    EXPECT_EQ(get_listed_state(scenario, server), ServerState::kServing);
+  };
+  SimulationOptions options = make_slow_server_options(1);
+  options.cluster.min_failure_timeout = 200ms;  // On an idle link, the start of the delay is a silence of 110 ms.
+  run_scenario(options, script, 2);
+}
+
+TEST(SlowServer, APauseInAClusterWithLongRoundTripsEvictsNoOtherServer) {
+  const auto script = [](Scenario& scenario) {
+    for (SimulatedServer* server : scenario.cluster.list_live_servers())
+      slow_down_server(scenario, *server, Slowdown::kDelay);
+    scenario.train_for(5s);
+    SimulatedServer& paused_server = scenario.get_member(kMiddle);
+    const auto has_other_eviction = [&] {
+      return std::ranges::any_of(scenario.cluster.get_map().servers, [&](const ServerRecord& record) {
+        return record.info.id != paused_server.info.id && !record.is_available();
+      });
+    };
+    paused_server.pause();
+    scenario.workload.start_burst();
+    EXPECT_FALSE(scenario.scheduler.run_until(has_other_eviction, 2s));
+    paused_server.resume();
+    scenario.workload.start_burst();
+    EXPECT_FALSE(scenario.scheduler.run_until(has_other_eviction, 5s));
+  };
+  run_scenario(make_slow_server_options(1), script, 4);
 }
 
 TEST(SlowServer, ReturnsOnceARangeLacksAReplica) {

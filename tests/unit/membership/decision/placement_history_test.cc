@@ -190,6 +190,22 @@ TEST(PlacementHistory, TheSharesAreEvenAfterAnyHistory) {
   }
 }
 
+TEST(PlacementHistory, AnOverloadDefersRebalancingButNotGrowth) {
+  PlacementHistory history(1, 24, 24, 3, 0);
+  history.crash_servers({history.map.ring[0], history.map.ring[3], history.map.ring[7]});
+  const ClusterMap repaired_map = history.map;
+  const Observations overload{.is_map_idle = true, .defers_rebalancing = true};
+  history.converge_map(overload);
+  EXPECT_EQ(history.map, repaired_map);
+  history.wait_until_idle();
+  EXPECT_GT(history.map.ranges.size(), repaired_map.ranges.size());
+
+  const ServerInfo new_server = make_server(100);
+  history.map.servers.push_back({new_server, ServerState::kSpare});
+  history.converge_map(overload);
+  EXPECT_GT(history.map.count_held_ranges(new_server.id), 0);
+}
+
 TEST(PlacementHistory, AServerThatReturnsInTimeLeavesThePlanUnchanged) {
   for (const uint32_t domain_count : {3, 4}) {
     for (const uint32_t spare_count : {0, 1}) {

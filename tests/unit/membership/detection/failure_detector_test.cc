@@ -41,12 +41,13 @@ class FailureDetectorTest : public testing::Test {
 
   ServerHeartbeat make_heartbeat(uint64_t server) {
     ServerHeartbeat heartbeat{.server = make_server(server), .map_version = map.version};
+    if (starved.contains(server)) heartbeat.load = {.busy_percent = 90, .cpu_percent = 30};
     if (server > ring_size) return heartbeat;
     for (const uint64_t peer : list_neighbours(server)) {
       const Duration silence = get_cut_duration(peer, server);
       const Duration delay = slow.contains(server) || slow.contains(peer) ? 400ms : 1ms;
-      heartbeat.links.push_back(
-          {ServerId{peer}, silence, std::max({silence, get_cut_duration(server, peer), delay}), link_bytes_per_second});
+      heartbeat.links.push_back({ServerId{peer}, silence, std::max({silence, get_cut_duration(server, peer), delay})});
+      heartbeat.links.back().path_delay = path_delay;
       if (has_heavy_traffic) heartbeat.links.back().backlog = heartbeat.links.back().lag - silence;
     }
     return heartbeat;
@@ -75,7 +76,8 @@ class FailureDetectorTest : public testing::Test {
   FailureDetector detector;
   Numbers unheard;
   Numbers slow;
-  uint64_t link_bytes_per_second = 0;
+  Numbers starved;  // They wait for a CPU.
+  Duration path_delay = 1ms;
   bool has_heavy_traffic = false;
   std::map<std::pair<uint64_t, uint64_t>, TimePoint> cut_times;
   std::vector<ServerId> peer_suspects;
@@ -124,6 +126,16 @@ TEST_F(AdaptiveTimeoutTest, FollowsTheJitterOfTheServerAndOfTheCluster) {
   EXPECT_EQ(measure_timeout(6), 350ms);
   run_for(10s);
   EXPECT_EQ(measure_timeout(3), 100ms);
+}
+
+TEST_F(AdaptiveTimeoutTest, GrowsForAServerThatReportsDelaysButNotForItsNeighbour) {
+  starved = {2};
+  slow = {5};
+  run_for(1s);
+  EXPECT_EQ(measure_timeout(2), 350ms);
+  EXPECT_EQ(measure_timeout(5), 500ms);
+  EXPECT_EQ(measure_timeout(3), 100ms);
+  EXPECT_EQ(measure_timeout(6), 100ms);
 }
 
 TEST_F(AdaptiveTimeoutTest, AnEvictedServerIsUnheardUntilItsNextHeartbeat) {
@@ -181,12 +193,17 @@ class LargeClusterTimeoutTest : public AdaptiveTimeoutTest {
 TEST_F(LargeClusterTimeoutTest, ASilenceOrACutMustOutlastTheDelaysOfMostServers) {
   delay_heartbeats(30);
   EXPECT_EQ(measure_timeout(40), 1400ms);
-  run_for(30s);
+  run_for(20min);  // The return of server 40 has raised the timeouts of all.
   EXPECT_EQ(measure_timeout(41), 100ms);
   delay_heartbeats(30);
   cut_link(44, 45);
   EXPECT_THAT(run_for(2s), IsEmpty());
   EXPECT_THAT(run_for(1s), testing::SizeIs(1));
+}
+
+TEST_F(LargeClusterTimeoutTest, BacksOffForAllServers) {
+  uint64_t server = 0;
+  for (const Duration expected : {100ms, 200ms, 400ms, 500ms}) EXPECT_EQ(measure_timeout(server += 5), expected);
 }
 
 TEST_F(LargeClusterTimeoutTest, TheDelaysOfOneZoneDoNotExtendTheFailureTimeout) {
@@ -316,28 +333,47 @@ TEST_F(AdaptiveTimeoutTest, ACongestedServerGetsThreeFailureTimeouts) {
   EXPECT_THAT(run_for(50ms), ElementsAre(2));
 }
 
-TEST_F(FailureDetectorTest, EvictsAPersistentlySlowServer) {
-  slow = {4};
+TEST_F(FailureDetectorTest, CongestionDelaysNoEvictionOfAWholeFailureDomain) {
+  for (ServerRecord& record : map.servers)
+    record.info.failure_domain = std::to_string(to_underlying(record.info.id) % 2);
+  detector = FailureDetector({}, /*has_peers=*/true, now);
+  detector.update_map(map, now);
+  has_heavy_traffic = true;
+  slow = {1, 2, 3, 4, 5, 6};
   EXPECT_THAT(run_for(2s), IsEmpty());
-  EXPECT_THAT(run_for(2s), ElementsAre(4));
+  for (const uint64_t server : {2, 4, 6}) isolate_server(server);
+  EXPECT_THAT(run_for(500ms), ElementsAre(2, 4, 6));
 }
 
-TEST_F(FailureDetectorTest, KeepsALaggingServerUntilItsThroughputHalves) {
-  link_bytes_per_second = 100'000'000;
-  EXPECT_THAT(run_for(1s), IsEmpty());
-  slow = {4};
-  EXPECT_THAT(run_for(20s), IsEmpty());
-  link_bytes_per_second = 40'000'000;
-  EXPECT_THAT(run_for(50ms), ElementsAre(4));
+TEST_F(FailureDetectorTest, ASilentLinkGetsTwoSecondsIfRoundTripsAreLong) {
+  path_delay = 125ms;
+  cut_link(2, 3);
+  EXPECT_THAT(run_for(1950ms), IsEmpty());
+  EXPECT_THAT(run_for(50ms), ElementsAre(testing::AnyOf(2, 3)));
 }
 
-TEST_F(FailureDetectorTest, EvictsASlowJoinerUnlessARangeIsUnderRepair) {
-  map.ranges[0].joiners = make_ids({4});
-  map.ranges[0].members = make_ids({2, 3});
+TEST_F(FailureDetectorTest, ALaggingLinkIsNotBroken) {
   slow = {4};
-  EXPECT_THAT(run_for(10s), IsEmpty());
-  map.ranges[0].members = make_ids({1, 2, 3});
-  EXPECT_THAT(run_for(50ms), ElementsAre(4));
+  EXPECT_THAT(run_for(60s), IsEmpty());
+}
+
+TEST_F(FailureDetectorTest, ALastingOverloadDefersRebalancingForFiveMinutes) {
+  has_heavy_traffic = true;
+  for (const bool lacks_cpu : {false, true}) {
+    detector.update_map(map, now);
+    (lacks_cpu ? starved : slow) = {4};
+    run_for(500ms);
+    EXPECT_FALSE(get_observations().defers_rebalancing);
+    run_for(4min);
+    EXPECT_TRUE(get_observations().defers_rebalancing);
+    run_for(1min);
+    EXPECT_FALSE(get_observations().defers_rebalancing);
+    detector.update_map(map, now);
+    EXPECT_TRUE(get_observations().defers_rebalancing);
+    slow = starved = {};
+    run_for(7s);
+    EXPECT_FALSE(get_observations().defers_rebalancing);
+  }
 }
 
 TEST_F(FailureDetectorTest, GeneralOverloadEvictsNobody) {
