@@ -18,6 +18,8 @@ constexpr double kSlowDelayMs = 15;
 constexpr double kSlowDelayUnderBacklogMs = 40;
 /// A push then waits for a retransmission timeout more often than its 99th percentile tolerates.
 constexpr double kSlowLossPercent = 0.4;
+/// A server that has shed load stays busy, so only this lag shows that waiting for a CPU does harm.
+constexpr double kHarmfulLagMs = 10;
 /// A server whose links together carry less is not saturated, so that its traffic explains no lag.
 constexpr double kMinSaturatedBytesPerSecond = 4 * kMiB;
 
@@ -69,9 +71,8 @@ std::optional<Slowness> find_slowness(const ServerSpeed& speed, const ServerSpee
     return speed.*field >= limit &&
            (speed.*field >= kSlowOutlierFactor * baseline.*field || is_bug_seeded("slowness_needs_no_outlier"));
   };
-  // A server that has shed load stays busy, so only lag shows that waiting for a CPU does harm.
   const bool is_harmful =
-      std::max(speed.lag_ms, speed.smoothed_lag_ms) >= kSlowDelayMs || is_bug_seeded("harmless_cpu_wait_is_slow");
+      std::max(speed.lag_ms, speed.smoothed_lag_ms) >= kHarmfulLagMs || is_bug_seeded("harmless_cpu_wait_is_slow");
   if (is_harmful && is_outlier(&ServerSpeed::cpu_wait_percent, kSlowCpuWaitPercent)) {
     return Slowness{fmt::format("it waits for a CPU {:.0f}% of the time, and its peers {:.0f}%", speed.cpu_wait_percent,
                                 baseline.cpu_wait_percent)};

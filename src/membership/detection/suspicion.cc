@@ -64,7 +64,7 @@ void Suspicion::record_readmission(ServerView& server, TimePoint now) {
   if (!is_bug_seeded("no_timeout_backoff")) server.backoff_timeout = 2 * get_timeout(server);
   // In a large cluster, the next server to be late is another one.
   if (is_large_cluster_ && now - server.eviction_time < kMaxShortAbsence && !is_bug_seeded("no_common_backoff"))
-    common_backoff_timeout_ = std::max(common_backoff_timeout_, 2 * server.eviction_timeout);
+    common_backoff_timeout_ = std::clamp(2 * server.eviction_timeout, common_backoff_timeout_, max_timeout_);
 }
 
 void Suspicion::record_state_change(ServerId server, TimePoint now) {

@@ -15,11 +15,20 @@ ServerState get_listed_state(Scenario& scenario, const SimulatedServer& server) 
   return scenario.cluster.get_map().find_server(server.info.id)->state;
 }
 
-SimulatedServer& replace_slow_member(Scenario& scenario, Slowdown slowdown) {
+/// Slows a member down, and returns it 1 s after it has left the ring.
+SimulatedServer& train_until_replacement(Scenario& scenario, Slowdown slowdown) {
   scenario.train_for(1s);
   SimulatedServer& server = scenario.get_member(kMiddle);
   slow_down_server(scenario, server, slowdown);
-  scenario.train_for(15s);
+  for (int second = 0; second < 15 && contains_value(scenario.cluster.get_map().ring, server.info.id); ++second)
+    scenario.train_for(1s);
+  scenario.train_for(1s);
+  EXPECT_FALSE(contains_value(scenario.cluster.get_map().ring, server.info.id));
+  return server;
+}
+
+SimulatedServer& replace_slow_member(Scenario& scenario, Slowdown slowdown) {
+  SimulatedServer& server = train_until_replacement(scenario, slowdown);
   EXPECT_EQ(get_listed_state(scenario, server), ServerState::kEvicted);
   return server;
 }
@@ -50,13 +59,9 @@ TEST(SlowServer, IsReplacedAndStaysOut) {
 TEST(SlowServer, IsReplacedWithTheDefaultTimeout) {
   for (const Slowdown slowdown : {Slowdown::kDelay, Slowdown::kLoss, Slowdown::kCpu}) {
     const auto script = [&](Scenario& scenario) {
-      scenario.train_for(1s);
-      SimulatedServer& server = scenario.get_member(kMiddle);
-      slow_down_server(scenario, server, slowdown);
-      scenario.train_for(15s);
+      // It returns as a spare if the silence at the start of the fault has evicted it.
+      train_until_replacement(scenario, slowdown);
       scenario.expect_progress(20ms);
-      // It is a spare if the silence at the start of the fault has evicted it.
-      EXPECT_FALSE(contains_value(scenario.cluster.get_map().ring, server.info.id));
     };
     run_scenario(make_slow_server_options(1), script, 2);
   }

@@ -87,14 +87,15 @@ class AdaptiveTimeoutTest : public FailureDetectorTest {
  public:
   explicit AdaptiveTimeoutTest(uint32_t ring_size = 6) : FailureDetectorTest(ManagerSettings{}, ring_size) {}
 
-  /// Isolates `server` until it is evicted, readmits it, and returns the duration of its silence.
-  Duration measure_timeout(uint64_t server) {
+  /// Isolates `server` until it is evicted, readmits it after `absence`, and returns the duration of its silence.
+  Duration measure_timeout(uint64_t server, Duration absence = 0s) {
     const TimePoint start_time = now;
     isolate_server(server);
     while (run_for(kHeartbeatInterval).empty() && now - start_time < 5s) {
     }
     const Duration timeout = now - start_time;
     set_state(server, ServerState::kEvicted);
+    run_for(absence);
     end_isolation();
     set_state(server, ServerState::kServing);
     return timeout;
@@ -192,8 +193,8 @@ class LargeClusterTimeoutTest : public AdaptiveTimeoutTest {
 
 TEST_F(LargeClusterTimeoutTest, ASilenceOrACutMustOutlastTheDelaysOfMostServers) {
   delay_heartbeats(30);
-  EXPECT_EQ(measure_timeout(40), 1400ms);
-  run_for(20min);  // The return of server 40 has raised the timeouts of all.
+  EXPECT_EQ(measure_timeout(40, /*absence=*/5s), 1400ms);
+  run_for(30s);
   EXPECT_EQ(measure_timeout(41), 100ms);
   delay_heartbeats(30);
   cut_link(44, 45);
