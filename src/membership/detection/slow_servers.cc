@@ -213,7 +213,8 @@ bool SlowServerDetector::is_needed(ServerId server) const {
     const auto view = servers_.find(other);
     return other != server && (view == servers_.end() || view->second.state != ServerState::kServing);
   };
-  return (!has_all_participants(map_) && !is_bug_seeded("exclusion_blocks_repair")) ||
+  if (is_bug_seeded("exclusion_blocks_repair")) return false;
+  return !has_all_participants(map_) ||
          (std::ranges::any_of(map_.ring, is_vacancy) && !is_bug_seeded("exclusion_leaves_vacancy"));
 }
 
