@@ -39,6 +39,8 @@ constexpr double kUrgentThroughputShare = 2.0 / 3;
 /// Below it, the cluster is faster without the server even if no spare replaces it.
 constexpr double kCollapsedThroughputShare = 0.5;
 constexpr double kMaxUnimpairedLagMs = 25;
+/// The workers may have lowered their load, or copies may have ended, while the links lagged.
+constexpr Duration kThroughputDeficitTimeConstant = 1min;
 
 /// Begins each reason. The map stores that, so a manager that has not seen the slowness excludes the server too.
 constexpr std::string_view kSlowReasonPrefix = "it is slow: ";
@@ -154,7 +156,9 @@ void SlowServerDetector::handle_tick(TimePoint now, Duration interval) {
   std::map<ServerId, Slowness> slow_servers;
   for (const auto& [id, speed] : survey.get_speeds()) {
     Record& record = records_[id];
-    if (std::max(speed.lag_ms, speed.smoothed_lag_ms) < kMaxUnimpairedLagMs) record.unimpaired_throughput = throughput;
+    const bool is_impaired = std::max(speed.lag_ms, speed.smoothed_lag_ms) >= kMaxUnimpairedLagMs;
+    const double deficit = is_impaired ? std::max(record.unimpaired_throughput - throughput, 0.0) : 0;
+    record.unimpaired_throughput = throughput + deficit - deficit * interval / kThroughputDeficitTimeConstant;
     if (auto slowness = diagnose_slow_server(survey, id, has_throughput_below(kCollapsedThroughputShare, record)))
       slow_servers.emplace(id, *std::move(slowness));
   }

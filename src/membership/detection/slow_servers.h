@@ -42,7 +42,7 @@ class SlowServerDetector {
     Duration slow_time{};              // Rises while it is slow and replaceable, and otherwise falls.
     std::string reason;                // From the latest tick at which it was slow.
     bool is_due = false;               // At the latest tick, `slow_time` had reached the timeout.
-    double unimpaired_throughput = 0;  // SpeedSurvey::compute_throughput() when its links last had no lag.
+    double unimpaired_throughput = 0;  // The decaying peak of the throughput since its links began to lag.
     Duration remaining_exclusion{};
     bool is_replaced = false;
   };

@@ -134,6 +134,16 @@ TEST_F(SlowServerDetectorTest, EvictsSoonerIfTheThroughputFalls) {
   EXPECT_NE(run_for(50ms), "");
 }
 
+TEST_F(SlowServerDetectorTest, ComparesTheThroughputWithThatJustBeforeTheFault) {
+  suspect_.lag = others_.lag = 100ms;  // As while a table is filled.
+  set_bytes_per_second(100 * kMiB);
+  EXPECT_EQ(run_for(10s), "");
+  others_.lag = 1ms;
+  suspect_.delay = 60ms;
+  set_bytes_per_second(50 * kMiB);
+  EXPECT_NE(run_for(2s), "");
+}
+
 TEST_F(SlowServerDetectorTest, GivesAServerThatShedsLoadTimeToRecover) {
   suspect_ = {.delay = 200ms, .lag = 250ms, .bytes_per_second = 30 * kMiB};
   EXPECT_EQ(run_for(11s), "");
@@ -154,7 +164,7 @@ TEST_F(SlowServerDetectorTest, EvictsWithoutASpareOnlyIfTheThroughputHasCollapse
   suspect_ = {.delay = 300ms, .loss_ppm = 50'000, .lag = 400ms};
   set_bytes_per_second(30 * kMiB);
   EXPECT_EQ(run_for(60s), "");
-  set_bytes_per_second(20 * kMiB);
+  set_bytes_per_second(10 * kMiB);
   EXPECT_EQ(run_for(11s), "");
   EXPECT_NE(run_for(1s), "");
 }
@@ -164,7 +174,7 @@ TEST_F(SlowServerDetectorTest, EvictsNobodyWhileSubstitutesHoldTheReplicasOfAFai
   set_state(kSpare, ServerState::kServing);
   set_state(ServerId{6}, ServerState::kCrashed);
   suspect_.lag = 400ms;
-  set_bytes_per_second(10 * kMiB);
+  set_bytes_per_second(5 * kMiB);
   EXPECT_EQ(run_for(60s), "");
   std::ranges::replace(map_.ring, ServerId{6}, kSpare);
   EXPECT_NE(run_for(12s), "");
