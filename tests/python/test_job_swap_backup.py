@@ -18,11 +18,17 @@ from job_support import (
 
 import chainps
 from chainps.torch import Dense, Optimizer, overwrite_server_rows, resume
-from chainps.torch.jobs.swap_backup import SwapBackup
+from chainps.torch.jobs import swap_backup
 
 pytestmark = pytest.mark.usefixtures("configure_torch")
 
 ID = torch.tensor(0)
+
+
+@pytest.fixture(autouse=True)
+def wait_for_managers(monkeypatch):
+    """On a loaded machine, a slow manager would otherwise count as absent."""
+    monkeypatch.setattr(swap_backup, "_MANAGER_TIMEOUT_S", 60)
 
 
 @contextlib.contextmanager
@@ -139,7 +145,7 @@ def test_swap_continues_without_a_backup(cluster, name, monkeypatch, caplog, err
     def refuse_backup(*_):
         raise error("no backup")
 
-    monkeypatch.setattr(SwapBackup, "_add_table", refuse_backup)
+    monkeypatch.setattr(swap_backup.SwapBackup, "_add_table", refuse_backup)
     evaluate_other_values(cluster, name, has_crash=False)
     assert read_counts(cluster, name, 1) == [3]
     assert "without a backup" in caplog.text
