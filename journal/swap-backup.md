@@ -28,6 +28,9 @@ That also undid writes, and had three regressions.
 
 Once a backup has begun, each table joins it before its first write, so all later writes of the batch can be made again. A load of optimizer state, a write outside the batch,
 `run_once` and a normal `close` drop it. `tests/python/test_job_swap_backup.py` interrupts a swap before each of its writes.
+Four workers with 60,000 rows, a `Dense` and local layers were also killed 25 times at random moments after the start of a swap, with tied weights, pending steps, bfloat16 and
+unbounded ids. 14 restarts restored a backup, and all counts were exact. That run found that `copy.deepcopy` and `clone` of an unbounded table's entry returned the entry itself,
+so an edit of the copy changed the program's backup. They now copy (`test_edit_of_a_copy_of_stored_rows_keeps_the_original`).
 
 ## Cost and limits
 

@@ -311,3 +311,12 @@ def test_load_does_not_erase_training_that_a_checkpoint_has_restored(tmp_path):
         for index, module in enumerate(build_model(client)[:2]):
             with pytest.raises(chainps.ConflictError, match="other workers"):
                 module.load_state_dict({key[2:]: entry for key, entry in state.items() if key.startswith(str(index))})
+
+
+@pytest.mark.parametrize("copy_entry", [copy.deepcopy, lambda entry: entry.clone()])
+def test_edit_of_a_copy_of_stored_rows_keeps_the_original(client, name, copy_entry):
+    model = Embedding(None, 1, client=client, name=name)
+    model.table.assign([5], [[1]])
+    entry = model.state_dict()["weight"]
+    copy_entry(entry).values.zero_()
+    assert entry.values.tolist() == [[1]]

@@ -52,12 +52,12 @@ class StoredRows(NamedTuple):
     def __reduce__(self) -> tuple[Any, ...]:
         return collections.OrderedDict, (), None, None, iter(self._asdict().items())
 
-    # Programs copy a state dictionary by calling these on each entry. This one is a snapshot in host memory already.
+    # Programs copy a state dictionary by calling these on each entry. This one stays in host memory.
     def __deepcopy__(self, memo: object) -> Self:
-        return self
+        return self.clone()
 
     def clone(self) -> Self:
-        return self
+        return type(self)(*(tensor.clone() for tensor in self))
 
     def cpu(self) -> Self:
         return self
