@@ -9,6 +9,7 @@
 
 #include "base/containers.h"
 #include "base/error.h"
+#include "checkpoint/file_calls.h"
 #include "checkpoint_tools/directory.h"
 #include "checkpoint_tools/file_client.h"
 #include "os/direct_file.h"
@@ -112,6 +113,38 @@ struct Downloader {
   Duration timeout;
   bool is_volatile = false;
 };
+
+/// Has the servers read the first file of each range of `checkpoints`. The others take over those of a failed server.
+Status verify_shared_files(const ClusterFile& cluster, std::span<const CheckpointChain::Checkpoint> checkpoints,
+                           Duration timeout, const std::stop_token& stop_token) {
+  std::vector<FileCall> calls;
+  for (const auto& [directory, manifest] : checkpoints) {
+    for (const std::vector<RangeFile>& copies : manifest.ranges) {
+      const RangeFile& file = copies.front();
+      const KeepFileRequest request{directory, get_range_file_name(manifest.id, file), file.byte_count, file.checksum};
+      calls.push_back({.request = encode_message(request)});
+    }
+  }
+  EventLoop loop(cluster.read_credentials());
+  const std::stop_callback wake_loop(stop_token, [&] { loop.post([] {}); });
+  Status status{StatusCode::kUnavailable, "no server is reachable"};
+  for (std::vector<ServerInfo> servers = list_reachable_servers(cluster, timeout); !servers.empty();) {
+    for (size_t index = 0; index < calls.size(); ++index)
+      calls[index] = {servers[index % servers.size()], calls[index].request};
+    for (const FileCallBatch batch(loop, calls, std::min(timeout, kCheckpointSilenceTimeout)); !batch.is_done();) {
+      if (stop_token.stop_requested()) return {StatusCode::kCancelled, "the process is stopping"};
+      loop.run_iteration(1s);
+    }
+    std::erase_if(calls, [](const FileCall& call) { return call.response.status.is_ok(); });
+    if (calls.empty()) return {};
+    for (const FileCall& call : calls) {
+      status = call.response.status;
+      if (status.code == StatusCode::kDataLoss) return status;
+      std::erase_if(servers, [&](const ServerInfo& server) { return server.id == call.server.id; });
+    }
+  }
+  return status;
+}
 
 }  // namespace
 
@@ -232,9 +265,14 @@ Status check_shared_directory(const ClusterFile& cluster, const ClusterMap& map,
   return result;
 }
 
-Status check_chain_files(const ClusterFile& cluster, const CatalogEntry& entry, Duration timeout) try {
-  if (download_chain(cluster, entry.directory, std::nullopt, timeout).front().manifest.id == entry.id) return {};
-  return {StatusCode::kDataLoss, "it has another checkpoint than the catalog lists"};
+Status check_chain_files(const ClusterFile& cluster, const CatalogEntry& entry, Duration timeout, size_t verified_count,
+                         const std::stop_token& stop_token) try {
+  const std::vector chain = download_chain(cluster, entry.directory, std::nullopt, timeout);
+  if (chain.front().manifest.id != entry.id)
+    return {StatusCode::kDataLoss, "it has another checkpoint than the catalog lists"};
+  if (verified_count == 0) return {};
+  return verify_shared_files(cluster, std::span(chain).first(std::min(verified_count, chain.size())), timeout,
+                             stop_token);
 } catch (const Error& error) {
   return error.get_status();
 }

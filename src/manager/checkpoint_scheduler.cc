@@ -61,14 +61,17 @@ void remove_obsolete_checkpoints(const ClusterFile& cluster, CatalogStore& store
   write_warning("cannot remove the failed or expired checkpoints: {}", error.what());
 }
 
-/// The removal of the parent or a change of checkpoint_directory costs a whole checkpoint, and breaks no later one.
+/// The removal of the parent, damage to it or a change of checkpoint_directory costs a whole checkpoint, and breaks no
+/// later one. Each checkpoint is read once, as a parent: to read all ancestors would cost as much as a whole one.
 std::optional<CheckpointParent> choose_periodic_parent(const ClusterFile& cluster, const CheckpointCatalog& catalog,
-                                                       Duration timeout) {
+                                                       Duration timeout, const std::stop_token& stop_token) {
   const CatalogEntry* entry = catalog.find_periodic_parent(cluster.checkpoint_increments);
-  if (entry == nullptr || !is_in_directory(entry->directory, cluster.checkpoint_directory) ||
-      !check_chain_files(cluster, *entry, timeout).is_ok())
-    return std::nullopt;
-  return CheckpointParent{entry->id, entry->directory};
+  if (entry == nullptr || !is_in_directory(entry->directory, cluster.checkpoint_directory)) return std::nullopt;
+  const Status status = check_chain_files(cluster, *entry, timeout, /*verified_count=*/1, stop_token);
+  if (status.is_ok()) return CheckpointParent{entry->id, entry->directory};
+  write_warning("the next checkpoint is whole, because {:?} cannot be its parent: {}", entry->directory,
+                status.message);
+  return std::nullopt;
 }
 
 /// Takes the checkpoint whose start the catalog has, records its outcome, and removes the obsolete checkpoints.
@@ -85,7 +88,7 @@ Status complete_checkpoint(const ClusterFile& cluster, CatalogStore& store, Chec
   std::optional<Manifest> manifest;
   try {
     manifest = write_checkpoint(cluster, directory, timeout, stop_token, {},
-                                choose_periodic_parent(cluster, catalog, timeout));
+                                choose_periodic_parent(cluster, catalog, timeout, stop_token));
   } catch (const Error& error) {
     status = error.get_status();
   }

@@ -1,5 +1,7 @@
 """A checkpoint stays, with its ancestors, while a pin, a restore or a descendant needs it."""
 
+import contextlib
+import os
 import shutil
 import subprocess
 import threading
@@ -141,6 +143,22 @@ def test_restored_copy_of_an_increment_keeps_its_ancestors(start_deployment, tmp
     wait_for_periodic_checkpoints(cluster, 5)
     cluster.run_command("restore", copy)
     assert read_values(cluster) == {3}
+
+
+def test_periodic_checkpoint_on_a_damaged_parent_is_whole(start_deployment, tmp_path):
+    cluster = start_deployment("--checkpoint-dir", tmp_path / "checkpoints", "--checkpoint-increments", 100)
+    assign_value(cluster, 3)
+    wait_until(lambda: any(entry["parent"] for entry in list_checkpoints(cluster)))
+
+    def damage_latest_increment():
+        """Returns True instead if the latest checkpoint is whole. The next may have verified its parent already."""
+        entry = list_checkpoints(cluster)[-1]
+        for path in Path(entry["location"]).glob("range-*") if entry["parent"] else []:
+            with contextlib.suppress(FileNotFoundError):
+                os.truncate(path, 8)
+        return not entry["parent"]
+
+    wait_until(damage_latest_increment)
 
 
 def test_pin_file_keeps_a_checkpoint_whose_pin_the_catalog_has_lost(cluster):

@@ -51,16 +51,18 @@ def test_a_chain_is_small_restores_exactly_and_needs_its_parents(cluster, tmp_pa
     assert "the catalog has no checkpoint" in get_error(*command, chain / "other")
 
 
-@pytest.mark.xfail(strict=True, raises=chainps.DataLossError, reason="an increment does not read its parent's files")
-def test_increment_on_a_damaged_parent_is_whole_or_refused(cluster, tmp_path):
-    cluster.start("--replicas", 1, servers=1, ranges=1)
+@pytest.mark.parametrize("damaged_name", ["parent", "grandparent"])
+def test_increment_on_a_damaged_ancestor_is_refused(cluster, tmp_path, damaged_name):
+    cluster.start("--replicas", 1, servers=1, ranges=2)
     with chainps.connect(cluster.file) as client:
         client.create_table("item", 1).assign(IDS, np.ones((len(IDS), 1), np.float32))
-        client.save_checkpoint(tmp_path / "parent")
-        (path,) = tmp_path.glob("parent/range-*")
-        path.write_bytes(path.read_bytes()[:-8] + bytes(8))
-        try:
-            client.save_checkpoint(tmp_path / "child", parent=tmp_path / "parent")
-        except chainps.Error:
-            return
-    chainps.open_checkpoint(tmp_path / "child")
+    cluster.run_command("checkpoint", "--output", tmp_path / "grandparent")
+    cluster.run_command("checkpoint", "--output", tmp_path / "parent", "--parent", tmp_path / "grandparent")
+    if damaged_name == "grandparent":  # A server answers from its last verification for 2 s.
+        cluster.stop()
+        cluster.start("--replicas", 1, servers=1, ranges=2)
+    path = min((tmp_path / damaged_name).glob("range-*"))
+    path.write_bytes(path.read_bytes()[:-8] + bytes(8))
+    command = ["checkpoint", "--output", tmp_path / "child", "--parent", tmp_path / "parent"]
+    assert f"{path} is damaged" in get_error(*command, "--cluster", cluster.file)
+    assert not (tmp_path / "child").exists()
