@@ -254,6 +254,22 @@ void CheckpointCatalog::record_verified(std::span<const CatalogEntry> chain) {
   limit_size();
 }
 
+void CheckpointCatalog::record_found(const std::string& directory, const Manifest& manifest,
+                                     const std::string& holder) {
+  if (find_element(checkpoints, directory, &CatalogEntry::directory) == nullptr &&
+      find_element(checkpoints, manifest.id, &CatalogEntry::id) == nullptr) {
+    CatalogEntry entry = make_saved_entry(directory, CheckpointOrigin::kManual, manifest);
+    entry.holders = list_writers(manifest);
+    const auto is_later = [&](const CatalogEntry& other) {
+      return other.unix_time_s == 0 || other.unix_time_s > entry.unix_time_s;
+    };
+    const auto position = std::ranges::find_if(checkpoints, is_later);
+    checkpoints.insert(position, std::move(entry));
+    limit_size();
+  }
+  std::ignore = record_holders({.directory = directory, .id = manifest.id}, {holder});
+}
+
 bool CheckpointCatalog::record_holders(const CatalogEntry& entry, const std::set<std::string>& names) {
   CatalogEntry* own = find_element(checkpoints, entry.directory, &CatalogEntry::directory);
   if (own == nullptr || !own->is_saved() || own->id != entry.id) return false;

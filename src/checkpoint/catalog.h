@@ -117,6 +117,8 @@ struct CheckpointCatalog {
   void release_hold(const std::string& directory);
   /// Lists the members of `chain` that are not listed yet, once a restore has verified them.
   void record_verified(std::span<const CatalogEntry> chain);
+  /// Lists a checkpoint whose files a server has, unless its directory or id is listed. It then never expires.
+  void record_found(const std::string& directory, const Manifest& manifest, const std::string& holder);
   /// Adds `names` to the holders of `entry`, if it lists any. Returns false unless it is still saved.
   [[nodiscard]] bool record_holders(const CatalogEntry& entry, const std::set<std::string>& names);
   /// Forgets an expired checkpoint whose files are gone, or lists it again if they have a pin.

@@ -81,6 +81,12 @@ struct PinFileRequest {
 struct ListFilesRequest {
   static constexpr FrameType kType = FrameType::kListFilesRequest;
   std::string directory;
+  /// Lists the paths at which the server may have a checkpoint instead: the entries of `directory`, and those to which
+  /// this process has written a durable manifest. Send it to thread 0.
+  bool lists_checkpoints = false;
+
+  static constexpr uint32_t kCheckpointListVersion = 5;
+  static constexpr std::array kEarlierFieldCounts = {1, 1, 1, 1};
 };
 
 /// Succeeds once the server has an intact and durable copy of a checkpoint's file. Send it to thread 0. kDataLoss and

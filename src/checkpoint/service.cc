@@ -63,6 +63,8 @@ CheckpointResponse CheckpointService::answer_request(ConnectionId connection, Ch
     task_->start();
   }
   silence_timer_.set_deadline(context_.transport.get_time() + kCheckpointSilenceTimeout);
+  if (request.phase == CheckpointPhase::kPublish && !request.is_volatile)
+    written_directories_.insert(request.directory);
   return task_->answer_request(std::move(request));
 }
 
@@ -74,10 +76,22 @@ bool CheckpointService::check_file_name(ConnectionId connection, const StoredFil
 }
 
 void CheckpointService::handle_message(ConnectionId connection, const KeepFileRequest& request) {
+  if (request.name == kManifestName) written_directories_.insert(request.directory);
   if (check_file_name(connection, {request.directory, request.name})) keeper_.handle_request(connection, request);
 }
 
+void CheckpointService::list_checkpoints(ConnectionId connection, const std::string& directory) {
+  // An unreadable `directory` has no checkpoint that could be handed over.
+  store_->list_files(directory, [this, connection, directory](const Status&, const std::vector<std::string>& names) {
+    std::set<std::string> paths = written_directories_;
+    for (const std::string& name : names) paths.insert(StoredFile{directory, name}.get_path());
+    const FileResponse response{.is_done = true, .names = {paths.begin(), paths.end()}};
+    context_.transport.send_frame(connection, encode_message(response));
+  });
+}
+
 void CheckpointService::handle_message(ConnectionId connection, const ListFilesRequest& request) {
+  if (request.lists_checkpoints) return list_checkpoints(connection, request.directory);
   store_->list_files(request.directory,
                      [this, connection, request](const Status& status, std::vector<std::string> names) {
                        std::erase_if(names, [&](const std::string& name) {
@@ -124,6 +138,7 @@ void CheckpointService::handle_message(ConnectionId connection, const RemoveChec
       const Status refusal = make_status(StatusCode::kConflict, "{:?} has a pin file", request.directory);
       return context_.transport.send_frame(connection, encode_message(FileResponse{refusal}));
     }
+    written_directories_.erase(request.directory);
     const bool has_manifest = std::ranges::binary_search(names, kManifestName);
     std::erase_if(names, [&](const auto& name) {
       return has_manifest ? name != kManifestName : !parse_range_file_name(name) && !is_temporary_manifest_name(name);

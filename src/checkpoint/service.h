@@ -34,6 +34,7 @@ class CheckpointService final : public NodeService {
   bool check_file_name(ConnectionId connection, const StoredFile& file);
   CheckpointResponse answer_request(ConnectionId connection, CheckpointRequest request);
   void release_task();
+  void list_checkpoints(ConnectionId connection, const std::string& directory);
 
   CheckpointContext context_;
   std::unique_ptr<CheckpointStore> store_ = make_checkpoint_store(context_.files);
@@ -44,6 +45,7 @@ class CheckpointService final : public NodeService {
   std::set<ConnectionId> past_coordinators_;
   Timer silence_timer_;
   std::map<ConnectionId, OpenFile> open_files_;
+  std::set<std::string> written_directories_;  // See ListFilesRequest::lists_checkpoints.
 };
 
 }  // namespace chainps

@@ -69,7 +69,6 @@ def test_further_copy_leaves_space_for_later_checkpoints(namespace_cluster):
     cluster.wait_for_status(lambda status: status["healthy"] and status["settled"])
 
 
-@pytest.mark.xfail(strict=True, raises=LostCheckpointError, reason="the servers do not refill the catalog")
 def test_drain_after_a_wipe_of_etcd_hands_over_the_checkpoints(namespace_cluster):
     cluster = namespace_cluster
     names = start_with_checkpoint(cluster, 3)
