@@ -1,6 +1,8 @@
 #include "server/capacity.h"
 
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 
@@ -12,6 +14,7 @@
 #include "checkpoint/catalog.h"
 #include "checkpoint_tools/save.h"
 #include "os/location.h"
+#include "os/resources.h"
 
 namespace chainps {
 namespace {
@@ -51,6 +54,14 @@ double compute_disk_to_memory_ratio(const ClusterFile& cluster, dev_t device) {
       cluster.checkpoint_storage == CheckpointStorage::kShared ? cluster.replica_count : 1;
   const uint64_t copy_count = (checkpoint_count + replicas_per_copy - 1) / replicas_per_copy;
   return ratio + static_cast<double>(copy_count);
+}
+
+/// The files on a tmpfs take the server's memory, and its size may exceed that. Returns what fits beside the rows.
+uint64_t compute_max_disk_bytes(const std::string& path, double disk_to_memory_ratio) {
+  struct statfs status{};
+  if (statfs(path.c_str(), &status) != 0 || status.f_type != TMPFS_MAGIC) return kUnlimitedDiskBytes;
+  const double file_share = disk_to_memory_ratio / (disk_to_memory_ratio + 1);
+  return static_cast<uint64_t>(file_share * static_cast<double>(get_default_memory_limit()));
 }
 
 uint64_t read_available_bytes(const DataDirectoryLock& directory) {
@@ -145,6 +156,7 @@ Capacity::Capacity(const CapacityOptions& options, const ClusterFile& cluster, c
       reservation_(read_device(directory.get_options().path),
                    std::bind_front(&ReserveFile::release_bytes, &reserve_file_)),
       disk_to_memory_ratio_(compute_disk_to_memory_ratio(cluster, reservation_.get_device())),
+      max_disk_bytes_(compute_max_disk_bytes(directory.get_options().path, disk_to_memory_ratio_)),
       inherited_bytes_(count_data_file_bytes(directory.get_options().path, directory.get_configuration().map.cluster_id,
                                              reservation_.get_device())),
       initial_free_bytes_(read_available_bytes(directory)),
@@ -214,7 +226,8 @@ uint64_t Capacity::get_disk_limit_bytes() const {
   if (options_.disk_limit_bytes > 0) return options_.disk_limit_bytes;
   // With disk durability the other servers always have files, which may be in directories that this one does not know.
   const uint64_t own_bytes = durability_ == Durability::kDisk ? inherited_bytes_ : 0;
-  return std::max(available_bytes_ / max_server_count_, own_bytes + initial_free_bytes_ / max_server_count_);
+  return std::min(max_disk_bytes_,
+                  std::max(available_bytes_ / max_server_count_, own_bytes + initial_free_bytes_ / max_server_count_));
 }
 
 void Capacity::apply_disk_limit() {

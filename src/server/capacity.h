@@ -73,6 +73,7 @@ class Capacity {
   bool lacks_space_ = false;
   SpaceReservation reservation_;
   double disk_to_memory_ratio_;
+  uint64_t max_disk_bytes_;   // Caps the default disk limit.
   uint64_t inherited_bytes_;  // Of the files in the server's own directory.
   uint64_t initial_free_bytes_;
   uint64_t available_bytes_;  // To all servers of the file system together.

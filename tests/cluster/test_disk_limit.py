@@ -462,6 +462,17 @@ def test_range_that_no_other_disk_can_take_is_saved_by_its_members(namespace_clu
     check_no_write_failed(cluster)
 
 
+def test_rows_and_their_save_on_a_tmpfs_fit_in_memory(namespace_cluster):
+    cluster = namespace_cluster
+    memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGESIZE")
+    configure_disks(cluster, 10 * memory_bytes >> 20, "--checkpoint-interval=0", server_count=3)
+    for name in cluster.servers:
+        cluster.node_commands[name].remove("--memory-limit=1GB")
+    cluster.start_nodes(*cluster.node_commands)
+    limits = list_memory_limits(cluster.wait_for_status(lambda status: status["healthy"]))
+    assert 0 < max(limits) < memory_bytes / 3
+
+
 def test_removal_needs_no_accepted_loss_for_a_rebuilt_range(namespace_cluster):
     cluster = namespace_cluster
     start_on_disks(cluster)
