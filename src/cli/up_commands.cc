@@ -176,6 +176,7 @@ void inherit_options(const CLI::App& command, UpArguments& arguments) {
   inherit_option("--threads", &LocalClusterOptions::thread_count);
   inherit_option("--memory-limit", &LocalClusterOptions::memory_limit_bytes);
   inherit_option("--disk-limit", &LocalClusterOptions::disk_limit_bytes);
+  inherit_option("--grace-period", &LocalClusterOptions::server_arguments);
   inherit_option("--checkpoint-interval", &LocalClusterOptions::checkpoint_interval_s);
   inherit_option("--checkpoint-retention", &LocalClusterOptions::checkpoint_retention);
 }
@@ -204,6 +205,11 @@ void add_up_commands(CLI::App& app) {
   add_count_option(up, "--spares", options.spare_count, 0, kMaxSpareCount, "Idle servers that replace failed ones");
   add_server_resource_options(up, options.thread_count, options.memory_limit_bytes);
   add_disk_limit_option(up, options.disk_limit_bytes);
+  up.add_option_function<uint32_t>(
+        "--grace-period",
+        [&options](uint32_t time_s) { options.server_arguments = {fmt::format("--grace-period={}", time_s)}; },
+        "Seconds between SIGTERM and SIGKILL, or 0 for no limit (default: 30)")
+      ->type_name("N");
   up.add_flag("--shuffle-tokens", options.shuffles_tokens,
               "Let each repair read from more servers, at a cost in CPU time");
   add_encryption_option(up, options.encryption);
