@@ -3,12 +3,16 @@
 #include <algorithm>
 
 #include "base/containers.h"
+#include "base/hash.h"
+#include "base/test_hooks.h"
 #include "wire/retry_budget.h"
 
 namespace chainps {
 namespace {
 /// The small replies of one call are no backlog.
 constexpr size_t kMinBacklogBytes = 64 * kKiB;
+/// Most clients have other gateways anyway, and get no advice.
+constexpr Duration kMaxAdvisedIdleTime = 1s;
 }  // namespace
 
 void ClientRegistry::add_connection(ConnectionId connection, const ClientHello& hello) {
@@ -19,6 +23,7 @@ void ClientRegistry::add_connection(ConnectionId connection, const ClientHello& 
     ++client_counts_[client.protocol_version];
   }
   client.connections.push_back(connection);
+  client.advice_deadline = TimePoint::min();  // A client that has lost its connections forgets the advice.
   publish_event(hello.client, /*is_connected=*/true);
   record_activity(connection);
   if (!hello.coalesce) transport_.set_send_mode(connection, SendMode::kImmediate);
@@ -110,7 +115,8 @@ std::optional<ClientId> ClientRegistry::find_client(ConnectionId connection) con
 bool ClientRegistry::record_activity(ConnectionId connection) {
   const auto found = connections_.find(connection);
   if (found == connections_.end()) return false;
-  record_activity(found->second);
+  Client& client = clients_.at(found->second);
+  client.last_frame_time = client.last_direct_frame_time = transport_.get_time();
   return true;
 }
 
@@ -194,7 +200,58 @@ void ClientRegistry::send_replies(ConnectionId connection, std::span<Buffer> rep
     total_queued_bytes_ += reply.size();
     if (queued_bytes > Buffer::kBlockBytes) reply = reply.compact();  // In a backlog, it would pin a whole block.
   }
+  if (shed_share_ > 0 && !replies.empty()) {
+    const auto client = clients_.find(get_header<ReplyHeader>(replies.front()).client);
+    if (Buffer advice = client != clients_.end() ? take_due_advice(client->first, client->second) : Buffer{};
+        !advice.empty()) {
+      record_probe("advice_with_reply");
+      std::vector frames{std::move(advice)};
+      frames.insert(frames.end(), replies.begin(), replies.end());
+      return transport_.send_frames(connection, frames);
+    }
+  }
   transport_.send_frames(connection, replies);
+}
+
+void ClientRegistry::set_shed_share(double share, ServerId server, bool is_urgent) {
+  const double previous_share = std::exchange(shed_share_, share);
+  shedding_server_ = server;
+  if (share == previous_share || (share > previous_share && !is_urgent)) return;
+  const TimePoint now = transport_.get_time();
+  for (auto& [id, client] : clients_) {
+    if (client.advice_deadline > now && !is_in_shed_share(id)) {
+      record_probe("advice_withdrawn");
+      client.advice_deadline = TimePoint::min();
+      transport_.send_frame(client.connections.front(), encode_message(GatewayAdvice{}));
+    } else if (is_urgent && now - client.last_direct_frame_time <= kMaxAdvisedIdleTime) {
+      if (Buffer advice = take_due_advice(id, client); !advice.empty())
+        transport_.send_frame(client.connections.front(), std::move(advice));
+    }
+  }
+}
+
+void ClientRegistry::send_due_advice(ConnectionId connection) {
+  if (shed_share_ == 0) return;
+  const ClientId id = connections_.at(connection);
+  if (Buffer advice = take_due_advice(id, clients_.at(id)); !advice.empty())
+    transport_.send_frame(connection, std::move(advice));
+}
+
+// A client's rank is fixed, so a change of the share moves as few clients as possible.
+bool ClientRegistry::is_in_shed_share(ClientId client) const {
+  const uint64_t rank = mix_bits(mix_bits(to_underlying(client)) ^ to_underlying(shedding_server_));
+  return static_cast<double>(rank >> 32) < shed_share_ * 0x1p32;
+}
+
+Buffer ClientRegistry::take_due_advice(ClientId id, Client& client) {
+  const TimePoint now = transport_.get_time();
+  if (client.advice_deadline > now || client.protocol_version < GatewayAdvice::kVersion || !is_in_shed_share(id))
+    return {};
+  // The clients of one burst must not all return at once.
+  constexpr Duration kMinDuration = GatewayAdvice::kMaxDuration / 2;
+  const Duration duration = kMinDuration + Duration(transport_.generate_random() % kMinDuration.count());
+  client.advice_deadline = now + duration;
+  return encode_message(GatewayAdvice{duration});
 }
 
 Buffer ClientRegistry::build_refusal(const Buffer& request, const Outcome& outcome) {

@@ -86,6 +86,12 @@ class ClientRegistry {
   void test_connections();
   void close_connections();
 
+  /// Makes about `share` of the clients avoid this thread, with a GatewayAdvice. Those that leave the share learn so
+  /// at once. So do those that enter it and use this thread, if `is_urgent`, and otherwise with their next reply.
+  void set_shed_share(double share, ServerId server, bool is_urgent);
+  /// Call it for a frame whose reply, if it has one, may leave at another server.
+  void send_due_advice(ConnectionId connection);
+
   /// `connection` is a client's. The report is kept until that client has no connection.
   void record_report(ConnectionId connection, WorkerReport report);
   [[nodiscard]] const ReportTotals& get_report_totals() const { return reports_.get_totals(); }
@@ -104,7 +110,9 @@ class ClientRegistry {
     uint32_t reply_count = 0;
     uint32_t protocol_version = 0;
     TimePoint last_frame_time;
+    TimePoint last_direct_frame_time;  // On its own connections.
     TimePoint cut_deadline = TimePoint::min();
+    TimePoint advice_deadline = TimePoint::min();  // No later than the client's, which begins on receipt.
 
     [[nodiscard]] ConnectionId get_reply_connection() const { return connections[reply_count % connections.size()]; }
   };
@@ -116,6 +124,9 @@ class ClientRegistry {
     uint32_t protocol_version = 0;
   };
 
+  [[nodiscard]] bool is_in_shed_share(ClientId client) const;
+  /// Returns an empty buffer unless `client` is in the shed share, knows the frame, and has no valid advice.
+  Buffer take_due_advice(ClientId id, Client& client);
   bool is_backlog_excessive(size_t queued_bytes);
   void publish_event(ClientId client, bool is_connected);
   void erase_client(ClientId client);
@@ -129,6 +140,8 @@ class ClientRegistry {
   size_t total_limit_bytes_ = SIZE_MAX;
   size_t total_queued_bytes_ = 0;  // An upper bound: the sum at `recount_time_`, plus the replies since then.
   TimePoint recount_time_;
+  double shed_share_ = 0;
+  ServerId shedding_server_{};
   uint64_t reply_count_ = 0;
   uint64_t refusal_count_ = 0;
   WorkerReports reports_;

@@ -1,5 +1,7 @@
 #include "node/server_node.h"
 
+#include <cmath>
+
 #include "base/check.h"
 #include "base/containers.h"
 #include "base/error.h"
@@ -142,10 +144,12 @@ Status ServerNode::handle_hello(ConnectionId connection, const Buffer& frame) {
 
 Status ServerNode::handle_client_frame(ConnectionId connection, Buffer frame) {
   if (get_frame_type(frame) == FrameType::kRequest && frame.size() >= sizeof(RequestHeader)) {
+    if (!get_header<RequestHeader>(frame).get_gateway()) clients_.send_due_advice(connection);
     gateway_.handle_request(connection, std::move(frame));
   } else if (const auto request = decode_message<MapRequest>(frame)) {
     answer_client_map_request(connection, *request);
   } else if (auto notice = decode_message<CommitNotice>(frame)) {
+    clients_.send_due_advice(connection);
     if (!gateway_.try_pass_commit(*notice)) replicas_.route_commit(*std::move(notice));
   } else if (auto report = decode_message<WorkerReport>(frame); report && report->is_valid()) {
     clients_.record_report(connection, *std::move(report));
@@ -303,6 +307,7 @@ void ServerNode::adopt_other_map() {
   account_.adopt_map(map_, options_.info.id);
   replicas_.adopt_map(previous_map);
   gateway_.adopt_map(map_, options_.info);
+  shedder_.adopt_map(map_, options_.info.id);
   file_survey_.adopt_map();
   map_subscriptions_.publish_map(map_.version, frame);
   // Clients may have closed their ends during a partition. Later replies must not be sent there.
@@ -346,6 +351,7 @@ void ServerNode::handle_tick() {
   links_.handle_tick(std::max<Duration>(pause, 0s));
   if (links_.has_newly_silent_link()) tick_timer_.fire_within(kSilenceReportInterval);
   load_meter_.handle_tick(transport_);
+  update_shedding();
   file_system_.handle_tick();
   account_.update_budgets();
   siblings_.set_queue_limit(account_.get_sibling_budget());
@@ -377,7 +383,16 @@ void ServerNode::handle_tick() {
   managers_.send_report(std::move(heartbeat));
 }
 
+void ServerNode::update_shedding() {
+  shedder_.update_share(transport_.get_time(), transport_.get_thread_times(), links_.sample_neighbours());
+  links_.set_server_load(shedder_.get_server_load());
+  clients_.set_shed_share(shedder_.get_share(), options_.info.id, shedder_.is_urgent());
+  if (shedder_.is_active()) shedding_timer_.fire_within(LoadShedder::kActiveInterval);
+}
+
 ServerHeartbeat ServerNode::build_heartbeat() const {
+  ThreadLoad load = load_meter_.get_load();
+  load.shed_percent = static_cast<uint32_t>(std::lround(100 * shedder_.get_share()));
   const MapPromise promise =
       stores_configuration() ? configuration_file_.get_stored_promise() : MapPromise{fence_, map_.version};
   return {.server = options_.info,
@@ -401,7 +416,7 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
           .promise = promise,
           .survey_results = peer_survey_.list_results(),
           .repair_traffic = context_.repair_traffic,
-          .load = load_meter_.get_load(),
+          .load = load,
           .origin = map_.origin,
           .abandoning_recovery = history_guard_.get_abandoning_recovery(),
           .stored_registry = context_.is_durable() || has_synced_range_

@@ -8,6 +8,7 @@
 #include "node/cluster_marker.h"
 #include "node/file_survey.h"
 #include "node/history_guard.h"
+#include "node/load_shedder.h"
 #include "node/loop_delay_monitor.h"
 #include "node/manager_channels.h"
 #include "node/map_subscriptions.h"
@@ -36,11 +37,12 @@ struct ServerNodeOptions {
   bool saves_replicas = true;  // If not, it refuses a StopRequest.
   /// Returns the response if `frame` is a call of checkpoint/restore_shares.h, and otherwise an empty buffer.
   std::function<Buffer(const Buffer& frame, const ClusterMap& map)> answer_restore_call;
+  std::shared_ptr<LoadBoard> load_board = std::make_shared<LoadBoard>();  // The same for all threads of the server.
 };
 
 /// The protocol of one server thread, and the handler of the connections that it accepts. It follows the cluster map,
-/// reports to the managers and dispatches frames. The threads of a server share only `memory`, and pass frames to each
-/// other.
+/// reports to the managers and dispatches frames. The threads of a server share only `memory` and a LoadBoard, and pass
+/// frames to each other.
 class ServerNode final : public ConnectionHandler, private LinkObserver {
  public:
   ServerNode(Transport& transport, MemorySource& memory, FileSystem& file_system, ServerNodeOptions options);
@@ -94,6 +96,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   /// Whether the next process on the data directory would start from the stored configuration.
   [[nodiscard]] bool stores_configuration() const;
   void handle_tick();
+  void update_shedding();
 
   Transport& transport_;
   ServerNodeOptions options_;
@@ -123,6 +126,8 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   ManagerChannels managers_;
   PeerSurvey peer_survey_{transport_};
   ThreadLoadMeter load_meter_;
+  LoadShedder shedder_{*options_.load_board, options_.info.thread_count, options_.thread_index, transport_.get_time()};
+  Timer shedding_timer_{transport_, [this] { update_shedding(); }};
   Timer tick_timer_;
   TimePoint last_tick_time_;
   TimePoint last_sweep_time_;

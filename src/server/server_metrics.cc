@@ -138,6 +138,11 @@ std::string format_server_metrics(const std::vector<ServerThreadSample>& threads
   add_thread_metric("chainps_server_replies_total", "Replies to clients.", &ServedClientCounters::reply_count);
   add_thread_metric("chainps_server_refusals_total", "Requests refused, mostly to be retried.",
                     &ServedClientCounters::refusal_count);
+  writer.start_metric("chainps_server_shed_clients_ratio", "Share of the clients advised to use other gateways.");
+  for (const ServerThreadSample& thread : threads) {
+    writer.add_sample({{"thread", std::to_string(thread.heartbeat.thread_index)}},
+                      thread.heartbeat.load.shed_percent / 100.0);
+  }
 
   const auto add_replica_metric = [&](std::string_view name, std::string_view help, auto ReplicaReport::* field) {
     writer.start_metric(name, help);

@@ -139,6 +139,7 @@ class ServerProcess::State {
     successor_options_.listen_address = listener_.get_address();
     successor_options_.metrics_port = metrics_socket.get_local_address().port;
     std::vector<Listener::Target> targets;
+    const auto load_board = std::make_shared<LoadBoard>();
     for (uint32_t index = 0; index < info.thread_count; ++index) {
       ServerThread& thread =
           threads_.emplace_back(credentials, memory_, *directory_, capacity_->get_reservation(),
@@ -153,7 +154,8 @@ class ServerProcess::State {
                                                   [this] { is_replaced_ = true; },
                                                   options.min_restore_generation,
                                                   options.capacity.saves_replicas,
-                                                  std::bind_front(&State::answer_restore_call, this, index)});
+                                                  std::bind_front(&State::answer_restore_call, this, index),
+                                                  load_board});
       targets.push_back({&thread.loop, &thread.node});
     }
     listener_.start(std::move(targets), id_);

@@ -101,7 +101,10 @@ void CommitSender::send_notice(std::vector<uint32_t>& range_indexes) {
   RouteTable& routes = get_router().get_routes();
   CommitNotice notice{get_router().get_worker(), get_router().get_commit()};
   auto next = range_indexes.end() - 1;
-  const ConnectionId connection = routes.select_entry_point(routes.get_route(*next)).connection;
+  // Any member passes it to the head. The gateway is one that sheds no clients, and the packet acknowledges its reply.
+  RouteTable::Route& route = routes.get_route(*next);
+  ConnectionId connection = get_router().uses_groups() ? routes.connect_group(route) : ConnectionId{};
+  if (connection == ConnectionId{}) connection = routes.select_entry_point(route).connection;
   while (notice.ranges.size() < kMaxRangesPerNotice) {
     notice.ranges.push_back(routes.get_map().ranges[*next].id);
     RouteTable::Peer* const head = routes.get_route(*next).members.front();

@@ -68,6 +68,42 @@ class GroupPlanner {
     return groups;
   }
 
+  [[nodiscard]] std::vector<RangeGroup> divert_groups(std::vector<RangeGroup> groups,
+                                                      std::span<const ServerId> avoided_servers) const {
+    std::vector<ServerId> excluded_gateways(avoided_servers.begin(), avoided_servers.end());
+    for (const RangeConfig& range : map_.ranges) {
+      if (range.members.size() == 1) excluded_gateways.push_back(range.members.front());  // See relieve_sole_member().
+    }
+    const auto is_excluded = [&](ServerId server) { return contains_value(excluded_gateways, server); };
+    const auto has_alternative = [&](uint32_t index) {
+      return !std::ranges::all_of(list_possible_gateways(map_, map_.ranges[index], /*includes_joiners=*/false),
+                                  is_excluded);
+    };
+    std::vector<uint32_t> range_indexes;
+    std::erase_if(groups, [&](const RangeGroup& group) {
+      if (!contains_value(avoided_servers, group.gateway) || !std::ranges::all_of(group.range_indexes, has_alternative))
+        return false;
+      range_indexes.insert(range_indexes.end(), group.range_indexes.begin(), group.range_indexes.end());
+      return true;
+    });
+    // A range that joins another group costs no message.
+    std::erase_if(range_indexes, [&](uint32_t index) {
+      const auto group = std::ranges::find_if(groups, [&](const RangeGroup& other) {
+        return coalesce_ && !is_excluded(other.gateway) && can_be_gateway(other.gateway, index);
+      });
+      if (group != groups.end()) group->range_indexes.push_back(index);
+      return group != groups.end();
+    });
+    if (is_in_first_half()) std::ranges::reverse(range_indexes);  // The neighbours on both sides share the load.
+    for (RangeGroup& group : cover_ranges(range_indexes, /*includes_joiners=*/false, excluded_gateways)) {
+      // A client that uses several threads of a server is connected to those that hold replicas.
+      group.thread_index =
+          map_.ranges[group.range_indexes.front()].get_thread_index(map_.find_server(group.gateway)->info);
+      groups.push_back(std::move(group));
+    }
+    return groups;
+  }
+
  private:
   [[nodiscard]] bool is_in_first_half() const { return mix_bits(client_) % 2 == 0; }
 
@@ -80,7 +116,7 @@ class GroupPlanner {
     if (is_bug_seeded("sole_member_keeps_groups")) return {};
     record_probe("group_moved_from_sole_member");
     std::erase_if(group.range_indexes, std::not_fn(has_sole_member));
-    return cover_ranges(other_indexes, /*includes_joiners=*/false, group.gateway);
+    return cover_ranges(other_indexes, /*includes_joiners=*/false, {&group.gateway, 1});
   }
 
   [[nodiscard]] bool can_be_gateway(ServerId server, uint32_t range_index) const {
@@ -89,33 +125,43 @@ class GroupPlanner {
 
   /// Takes the largest group of each of `range_indexes` in turn.
   [[nodiscard]] std::vector<RangeGroup> cover_ranges(std::span<const uint32_t> range_indexes, bool includes_joiners,
-                                                     ServerId excluded_gateway = {}) const {
+                                                     std::span<const ServerId> excluded_gateways = {}) const {
     std::vector<bool> is_ungrouped(map_.ranges.size());
     for (const uint32_t index : range_indexes) is_ungrouped[index] = true;
     std::vector<RangeGroup> groups;
     for (const uint32_t first_index : range_indexes) {
       if (!is_ungrouped[first_index]) continue;
-      groups.push_back(find_largest_group(first_index, is_ungrouped, includes_joiners, excluded_gateway));
+      groups.push_back(
+          find_largest_group(first_index, range_indexes, is_ungrouped, includes_joiners, excluded_gateways));
       for (const uint32_t index : groups.back().range_indexes) is_ungrouped[index] = false;
     }
     return groups;
   }
 
-  [[nodiscard]] RangeGroup find_largest_group(size_t first_index, const std::vector<bool>& is_ungrouped,
-                                              bool includes_joiners, ServerId excluded_gateway) const {
+  [[nodiscard]] RangeGroup find_largest_group(size_t first_index, std::span<const uint32_t> covered_indexes,
+                                              const std::vector<bool>& is_ungrouped, bool includes_joiners,
+                                              std::span<const ServerId> excluded_gateways) const {
     const size_t range_count = map_.ranges.size();
     const ServerList gateways = list_possible_gateways(map_, map_.ranges[first_index], includes_joiners);
+    // The server that holds more of a divided group has its larger part from other clients, so ties go to the other.
+    const auto count_held_ranges = [&](ServerId gateway) {
+      const auto is_held = [&](uint32_t index) { return can_be_gateway(gateway, index); };
+      return includes_joiners ? 0 : std::ranges::count_if(covered_indexes, is_held);
+    };
     RangeGroup largest;
     for (size_t offset = 0; offset < gateways.size(); ++offset) {  // Clients break ties differently.
       const ServerId gateway = gateways[(client_ / range_count + offset) % gateways.size()];
-      if (gateway == excluded_gateway) continue;
+      if (contains_value(excluded_gateways, gateway)) continue;
       std::vector<uint32_t> range_indexes = ranges_of_.at(gateway);
       std::erase_if(range_indexes, [&](uint32_t index) {
         if (!is_ungrouped[index]) return true;
         if (!includes_joiners) return !can_be_gateway(gateway, index);  // A divided group is within the size limit.
         return !coalesce_ && (index + range_count - first_index) % range_count >= kUncoalescedGroupSize;
       });
-      if (range_indexes.size() > largest.range_indexes.size()) largest = {gateway, 0, std::move(range_indexes)};
+      if (range_indexes.size() < largest.range_indexes.size() || range_indexes.empty()) continue;
+      if (range_indexes.size() > largest.range_indexes.size() ||
+          count_held_ranges(gateway) < count_held_ranges(largest.gateway))
+        largest = {gateway, 0, std::move(range_indexes)};
     }
     return largest;
   }
@@ -154,6 +200,12 @@ uint32_t select_client_thread(const ClusterMap& map, const ServerInfo& server, s
 
 std::vector<RangeGroup> plan_range_groups(const ClusterMap& map, ClientId client, bool coalesce) {
   return GroupPlanner(map, client, coalesce).plan_groups();
+}
+
+std::vector<RangeGroup> divert_range_groups(const ClusterMap& map, ClientId client, bool coalesce,
+                                            std::vector<RangeGroup> groups, std::span<const ServerId> avoided_servers) {
+  if (avoided_servers.empty()) return groups;
+  return GroupPlanner(map, client, coalesce).divert_groups(std::move(groups), avoided_servers);
 }
 
 }  // namespace chainps

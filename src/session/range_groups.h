@@ -20,6 +20,11 @@ struct RangeGroup {
 /// cluster with one range per server.
 std::vector<RangeGroup> plan_range_groups(const ClusterMap& map, ClientId client, bool coalesce);
 
+/// Returns `groups` with the ranges of the `avoided_servers` moved to other gateways. A group stays whole if any of its
+/// ranges has no other, because dividing it would save its gateway no message.
+std::vector<RangeGroup> divert_range_groups(const ClusterMap& map, ClientId client, bool coalesce,
+                                            std::vector<RangeGroup> groups, std::span<const ServerId> avoided_servers);
+
 /// Returns the thread of `server` to which `client` opens its one connection. It holds `held_ranges`.
 uint32_t select_client_thread(const ClusterMap& map, const ServerInfo& server, std::span<const uint32_t> held_ranges,
                               ClientId client);

@@ -4,7 +4,6 @@
 
 #include "base/containers.h"
 #include "base/test_hooks.h"
-#include "session/range_groups.h"
 #include "wire/codec.h"
 
 namespace chainps {
@@ -143,27 +142,57 @@ void RouteTable::adopt_map(const ClusterMap& map) {
     }
   }
 
-  groups_.clear();
-  for (const RangeGroup& plan : plan_range_groups(map, hello_.client, hello_.coalesce)) {
-    Group group{obtain_peer(map.find_server(plan.gateway)->info, plan.thread_index, routes_.empty())};
-    for (const uint32_t range_index : plan.range_indexes) {
-      const std::vector<ServerId>& members = map.ranges[range_index].members;
-      Route& route = routes[range_index];
-      route.group_index = groups_.size();
-      route.group_gateway = {static_cast<uint32_t>(std::ranges::find(members, plan.gateway) - members.begin()),
-                             group.gateway->endpoint.thread_index};
-      if (route.members.front() != group.gateway) continue;
-      if (!group.headed_range_index || !route.sharing_end_time) group.headed_range_index = range_index;
-    }
-    groups_.push_back(group);
-  }
+  planned_groups_ = plan_range_groups(map, hello_.client, hello_.coalesce);
+  for (const RangeGroup& plan : planned_groups_)
+    obtain_peer(map.find_server(plan.gateway)->info, plan.thread_index, routes_.empty());
 
   for (auto& [key, peer] : unused_peers) close_peer(peer);
   if (have_arcs_changed || range_index_->get_active_version() != map.active_version)
     range_index_ = std::make_shared<RangeIndex>(map);
   routes_ = std::move(routes);
   map_ = map;
+  assign_groups();
   prefetch_server_addresses(transport_, map);
+}
+
+void RouteTable::assign_groups() {
+  const TimePoint now = transport_.get_time();
+  avoided_servers_.clear();
+  for (const auto& [key, peer] : peers_) {
+    if (peer.advice_deadline <= now) continue;
+    avoided_servers_.push_back(key.first);
+    advice_timer_.fire_within(peer.advice_deadline - now);
+  }
+  groups_.clear();
+  for (const RangeGroup& plan :
+       divert_range_groups(map_, hello_.client, hello_.coalesce, planned_groups_, avoided_servers_)) {
+    const uint32_t thread_index = uses_all_threads_ ? plan.thread_index : sole_threads_.at(plan.gateway);
+    Group group{&peers_.at({plan.gateway, thread_index})};
+    for (const uint32_t range_index : plan.range_indexes) {
+      const std::vector<ServerId>& members = map_.ranges[range_index].members;
+      Route& route = routes_[range_index];
+      route.group_index = groups_.size();
+      route.group_gateway = {static_cast<uint32_t>(std::ranges::find(members, plan.gateway) - members.begin()),
+                             thread_index};
+      if (route.members.front() != group.gateway) continue;
+      if (!group.headed_range_index || !route.sharing_end_time) group.headed_range_index = range_index;
+    }
+    groups_.push_back(group);
+  }
+}
+
+void RouteTable::adopt_advice(ConnectionId connection, const GatewayAdvice& advice) {
+  record_probe("advice_adopted");
+  get_peer(connection).advice_deadline =
+      transport_.get_time() + std::clamp(advice.duration, Duration{}, GatewayAdvice::kMaxDuration);
+  assign_groups();
+}
+
+bool RouteTable::is_avoided(const Peer& peer) const { return contains_value(avoided_servers_, peer.endpoint.server); }
+
+bool RouteTable::prefers_gateway(const Route& route) const {
+  return !avoided_servers_.empty() && (is_avoided(*route.members.front()) || is_avoided(*route.members.back())) &&
+         !is_avoided(*groups_[route.group_index].gateway);
 }
 
 RouteTable::EntryPoint RouteTable::select_entry_point(Route& route, bool needs_gateway) {
@@ -279,6 +308,9 @@ bool RouteTable::remove_connection(ConnectionId connection) {
   } else if (!was_open) {
     peer->silence_deadline = transport_.get_time();
   }
+  // The server forgets the advice with the last connection, and so would never withdraw it.
+  if (peer->connections.empty() && std::exchange(peer->advice_deadline, TimePoint::min()) > transport_.get_time())
+    advice_timer_.fire_within(0s);
   for (Route& route : routes_) {
     if (route.head_connection == connection) release_head_connection(route);
   }

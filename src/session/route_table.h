@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "session/range_groups.h"
 #include "session/range_index.h"
 #include "session/send_window.h"
 #include "wire/control_messages.h"
@@ -44,7 +45,8 @@ class RouteTable {
     bool has_aborted_handshake = false;                   // Since a connection last opened.
     Duration link_backlog{};                              // As last reported, if that was a sign of congestion.
     TimePoint backlog_report_time;
-    bool is_absent = false;  // It is only a former member. Its connections are kept, but unused.
+    bool is_absent = false;                        // It is only a former member. Its connections are kept, but unused.
+    TimePoint advice_deadline = TimePoint::min();  // Until then, other members are preferred as gateways.
   };
 
   /// The connection state of a RangeGroup.
@@ -110,6 +112,10 @@ class RouteTable {
   EntryPoint select_entry_point(Route& route, bool needs_gateway = false);
   /// Returns the connection to the gateway of the route's group, or 0 if that cannot take requests now.
   ConnectionId connect_group(const Route& route);
+  /// Plans the groups again. Requests in flight are not affected.
+  void adopt_advice(ConnectionId connection, const GatewayAdvice& advice);
+  /// Whether even a single request should use the group's gateway, because the head or the tail sheds clients.
+  [[nodiscard]] bool prefers_gateway(const Route& route) const;
   /// Any member may have to reply, and a new epoch should not wait for new connections. The spares are included,
   /// because the handshakes of all clients would otherwise compete with the backlog of a failover.
   void connect_participants(const Route& route);
@@ -161,6 +167,9 @@ class RouteTable {
   }
   /// Returns the servers that are only former members.
   std::set<ServerId> select_sole_threads(const ClusterMap& map);
+  [[nodiscard]] bool is_avoided(const Peer& peer) const;
+  /// Derives `avoided_servers_`, `groups_` and the routes' groups from `planned_groups_` and the valid advice.
+  void assign_groups();
   void connect_peer(Peer& peer);
   bool try_start_probe(Peer& peer, Duration timeout);
   ConnectionId connect_head(Route& route);
@@ -177,13 +186,16 @@ class RouteTable {
   uint32_t timeout_factor_ = 1;  // The highest factor of the budget, since each change costs system calls.
   ClusterMap map_;
   std::shared_ptr<const RangeIndex> range_index_;
-  std::vector<Route> routes_;  // Parallel to map_.ranges.
+  std::vector<Route> routes_;               // Parallel to map_.ranges.
+  std::vector<RangeGroup> planned_groups_;  // For `map_`, without advice.
   std::vector<Group> groups_;
+  std::vector<ServerId> avoided_servers_;
   bool uses_all_threads_;
   /// The thread of each server's one connection. It never changes, because that would cost all clients a handshake.
   std::map<ServerId, uint32_t> sole_threads_;
   std::map<PeerKey, Peer> peers_;
   std::unordered_map<ConnectionId, Connection> connections_;
+  Timer advice_timer_{transport_, [this] { assign_groups(); }};  // Fires when an advice ends.
 };
 
 }  // namespace chainps

@@ -231,14 +231,17 @@ void Router::transmit_batch() {
 bool Router::try_transmit_group(std::span<PendingRequest* const> requests) {
   boost::container::small_vector<const RouteTable::Peer*, 8> direct_writes;
   size_t byte_count = 0;
+  bool prefers_gateway = false;
   for (const PendingRequest* request : requests) {
     const RouteTable::Route& route = routes_.get_route(request->range_index);
     routes_.connect_participants(route);
     const RouteTable::Peer* head = route.members.front();
     if (!routes_.get_hello().coalesce || !contains_value(direct_writes, head)) direct_writes.push_back(head);
     byte_count += request->frame.size() + request->value_bytes;
+    prefers_gateway = prefers_gateway || routes_.prefers_gateway(route);
   }
-  if (direct_writes.size() < 2 || byte_count > kMaxGroupedBytesPerWrite * direct_writes.size()) return false;
+  if (direct_writes.size() < 2 && !prefers_gateway) return false;
+  if (byte_count > kMaxGroupedBytesPerWrite * direct_writes.size()) return false;
   const ConnectionId connection = routes_.connect_group(routes_.get_route(requests.front()->range_index));
   if (connection == ConnectionId{}) return false;
 

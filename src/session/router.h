@@ -34,9 +34,7 @@ class Router final : private ConnectionHandler {
   /// While it exists, new requests wait. They are then sent together, as range groups where that saves work.
   class Batch {
    public:
-    explicit Batch(Router& router) : router_(router) {
-      router.is_batching_ = router.groups_ranges_ && router.are_servers_shared();
-    }
+    explicit Batch(Router& router) : router_(router) { router.is_batching_ = router.uses_groups(); }
     ~Batch() { router_.transmit_batch(); }
     Batch(const Batch&) = delete;
     Batch& operator=(const Batch&) = delete;
@@ -54,6 +52,7 @@ class Router final : private ConnectionHandler {
   [[nodiscard]] WorkerId get_worker() const { return worker_; }
   [[nodiscard]] const Commit& get_commit() const { return commit_; }
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
+  [[nodiscard]] bool uses_groups() const { return groups_ranges_ && are_servers_shared(); }
   /// The wall clock, advanced to that of other clients. It orders the pushes that wait: see PushQueue.
   [[nodiscard]] Duration get_push_time() const { return transport_.get_wall_time() + push_clock_offset_; }
 

@@ -54,6 +54,8 @@ void Router::handle_frame(ConnectionId connection, Buffer frame) {
     ClusterMap map;
     if (expand_map_update(routes_.get_map(), *std::move(update), map)) return handle_map_update(connection, map);
     return transport_.send_frame(connection, encode_message(MapRequest{}));
+  } else if (const auto advice = decode_message<GatewayAdvice>(frame)) {
+    return routes_.adopt_advice(connection, *advice);
   } else if (decode_message<ClientHeartbeat>(frame)) {
     return transport_.send_frame(connection, encode_message(ClientHeartbeat{}));
   } else if (const auto error = decode_message<ConnectionError>(frame)) {

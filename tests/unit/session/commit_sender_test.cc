@@ -13,7 +13,7 @@ class CommitSenderTest : public SessionTest {
 
   /// Opens a session as `owner`, commits a push to both ranges, and returns the server that gets the notice.
   std::string find_notice_address(OwnerNumber owner) {
-    start_session({.worker_name = "worker"});
+    start_session({.worker_name = "worker", .group_ranges = false});
     answer_open_request(owner);
     answer_requests(Operation::kFence, 2, FenceReply{});
     answer_requests(Operation::kResolve, 2);
