@@ -338,7 +338,7 @@ class CustomSamples(torch.utils.data.Dataset):
     "make_column",
     [
         lambda order: [(f"/{id(order)}/{index}.png", 0) for index in order],
-        lambda order: [{"user": index} for index in order],
+        lambda order: [{"text": f"\ud800 {index}"} for index in order],
         lambda order: np.array(order).astype(str),
         lambda order: np.array(order)[:, None],
         lambda order: torch.tensor(order).bfloat16(),

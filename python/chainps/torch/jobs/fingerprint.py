@@ -10,14 +10,16 @@ from typing import Any, cast
 
 import numpy as np
 import torch
-from numpy.typing import NDArray
 from torch.utils.data import Subset, TensorDataset
 
 from chainps.torch.jobs.state import compute_checksum
 
 _SAMPLE_COUNT = 16  # Of the first items, and again of evenly spaced ones.
 _MAX_DEPTH = 4
-_MAX_COLUMN_LENGTH = 1 << 22
+_MAX_COLUMN_LENGTH = 1 << 21
+_MAX_ARRAY_BYTES = 1 << 28  # A larger array may be mapped from a file, which reading a column would load.
+
+_column_checksums: dict[tuple[int, tuple[int, ...]], list[int]] = {}  # By the length and a sample of the column.
 
 
 def compute_data_checksum(item: object, *, is_unused: bool = False) -> int:
@@ -53,37 +55,51 @@ def compute_order_checksums(dataset: Any) -> dict[str, list[int]]:
     if type(dataset) is list or not isinstance(dataset, Sized) or len(dataset) > _MAX_COLUMN_LENGTH:
         return {}
     attributes = {"": dataset} if isinstance(dataset, list) else getattr(dataset, "__dict__", {})
-    columns = {name: _extract_column(value, len(dataset)) for name, value in attributes.items()}
+    columns = {name: _get_column(value) for name, value in attributes.items()}
     return {
-        name: [zlib.crc32(np.sort(column).tobytes()), zlib.crc32(column.tobytes())]
+        name: checksums
         for name, column in columns.items()
-        if column is not None
+        if len(column) == len(dataset) and (checksums := _compute_column_checksums(column))
     }
 
 
-def _extract_column(value: object, length: int) -> NDArray[Any] | None:
-    """Returns a number for each of the `length` entries of `value`, or None if it is no such sequence in memory."""
+def _get_column(value: object) -> Any:
+    """Returns a sequence with a part of each entry of `value`. It is empty for other types, and for large arrays."""
     if (pandas := sys.modules.get("pandas")) is not None and isinstance(value, pandas.Series | pandas.DataFrame):
         value = (value.iloc[:, :1] if value.ndim == 2 else value).to_numpy()
-    if isinstance(value, list | tuple):
-        entries = list.copy(value) if isinstance(value, list) else value
-        return np.fromiter(map(_hash_first_value, entries), np.uint32) if len(entries) == length else None
+    if isinstance(value, list):
+        return value if type(value) is list else list.copy(value)  # A subclass may read its items otherwise.
     if type(value) is torch.Tensor and value.is_cpu and value.layout == torch.strided and not value.is_nested:
-        if value.shape[:1] == (length,) and value.numel() > 0 and not value.is_quantized and not value.is_complex():
-            return value.detach().as_strided((length,), value.stride()[:1]).double().numpy()
-    elif type(value) is np.ndarray and value.shape[:1] == (length,) and value.size > 0:  # That excludes a memmap.
-        column = np.lib.stride_tricks.as_strided(value, (length,), value.strides[:1], writeable=False)
-        return column if column.dtype.kind in "biuf" else _extract_column(column.tolist(), length)
-    return None
+        if value.dim() > 0 and 0 < value.nbytes <= _MAX_ARRAY_BYTES and not (value.is_quantized or value.is_complex()):
+            return value.detach().as_strided(value.shape[:1], value.stride()[:1]).double().numpy()
+    elif type(value) is np.ndarray and value.ndim > 0 and 0 < value.nbytes <= _MAX_ARRAY_BYTES:
+        index: Any = (slice(None), *[0] * (value.ndim - 1))
+        return value[index]
+    return value if type(value) is tuple else ()
+
+
+def _compute_column_checksums(column: Any) -> list[int]:
+    """Returns none for one with few distinct values, whose sample would not show a new order."""
+    sample = tuple(_hash_first_value(column[index]) for index in select_sample_indices(len(column)))
+    if len(set(sample)) < min(len(column), _SAMPLE_COUNT // 2):
+        return []
+    if (key := (len(column), sample)) not in _column_checksums:  # Each epoch would spend a microsecond per entry.
+        is_numeric = isinstance(column, np.ndarray) and column.dtype.kind in "biuf"
+        values = column if is_numeric else np.fromiter(map(_hash_first_value, column), np.uint32)
+        _column_checksums[key] = [zlib.crc32(np.sort(values).tobytes()), zlib.crc32(values.tobytes())]
+    return _column_checksums[key]
 
 
 def _hash_first_value(entry: object) -> int:
     for _ in range(_MAX_DEPTH):
-        if type(entry) in (list, tuple, dict) and entry:
-            entry = next(iter(entry.values() if isinstance(entry, dict) else cast(Iterable[object], entry)))
+        if type(entry) not in (list, tuple, dict) or not entry:
+            break
+        entry = next(iter(entry.values() if isinstance(entry, dict) else cast(Iterable[object], entry)))
     if isinstance(entry, str | os.PathLike):
-        return zlib.crc32(os.fsencode(entry).rpartition(b"/")[2])
-    return zlib.crc32(str(entry).encode()) if isinstance(entry, int | float | np.number) else 0
+        return zlib.crc32(str(entry).rpartition("/")[2].encode(errors="replace"))
+    # Unlike that of a string or of NaN, the hash of a number is equal in all processes.
+    is_number = isinstance(entry, int | float | np.number) and not isinstance(entry, np.timedelta64)
+    return hash(entry) % 2**32 if is_number and entry == entry else 0
 
 
 def _extract_values(item: object, depth: int, is_unused: bool) -> object:
