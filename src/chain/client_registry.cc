@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMinBacklogBytes = 64 * kKiB;
 /// Most clients have other gateways anyway, and get no advice.
 constexpr Duration kMaxAdvisedIdleTime = 1s;
+/// The smallest send buffer of a socket takes this much.
+constexpr size_t kMaxUnqueuedReplyBytes = 16 * kKiB;
 }  // namespace
 
 void ClientRegistry::add_connection(ConnectionId connection, const ClientHello& hello) {
@@ -160,14 +162,18 @@ bool ClientRegistry::is_congested(ClientId client) {
 
 bool ClientRegistry::is_backlog_excessive(size_t queued_bytes) {
   if (queued_bytes > queue_limit_bytes_) return true;
-  // A client that reads is always served, whatever those that do not read have queued.
-  if (queued_bytes <= kMinBacklogBytes || total_queued_bytes_ <= total_limit_bytes_) return false;
+  // A client that reads is served, whatever a few that do not read have queued.
+  return queued_bytes > kMinBacklogBytes && exceeds_total_limit(1);
+}
+
+bool ClientRegistry::exceeds_total_limit(size_t factor) {
+  if (total_queued_bytes_ / factor <= total_limit_bytes_) return false;
   if (std::exchange(recount_time_, transport_.get_time()) != transport_.get_time()) {
     total_queued_bytes_ = 0;
     for (const auto& [connection, client] : connections_)
       total_queued_bytes_ += transport_.get_queued_bytes(connection);
   }
-  return total_queued_bytes_ > total_limit_bytes_;
+  return total_queued_bytes_ / factor > total_limit_bytes_;
 }
 
 bool ClientRegistry::try_send_reply(const Buffer& reply) {
@@ -195,7 +201,9 @@ void ClientRegistry::send_replies(ConnectionId connection, std::span<Buffer> rep
     return remove_connection(connection);
   }
   for (Buffer& reply : replies) {
-    if (is_read_reply(reply) && is_backlog_excessive(queued_bytes)) reply = make_retry_reply(reply);
+    const bool may_stay_queued = queued_bytes + reply.size() > kMaxUnqueuedReplyBytes;
+    if (is_read_reply(reply) && (is_backlog_excessive(queued_bytes) || (may_stay_queued && is_backlog_full())))
+      reply = make_retry_reply(reply);
     get_header<ReplyHeader>(reply).client_count = server_clients_.size();
     total_queued_bytes_ += reply.size();
     if (queued_bytes > Buffer::kBlockBytes) reply = reply.compact();  // In a backlog, it would pin a whole block.

@@ -70,6 +70,9 @@ class ClientRegistry {
   /// Whether `client` can receive no rows now: it is disconnected, its backlog exceeds `queue_limit_bytes`, or it has a
   /// backlog while that of all clients is too large.
   [[nodiscard]] bool is_congested(ClientId client);
+  /// Whether the backlog of all clients is twice its limit. Then only small replies have rows, and only without a
+  /// backlog, and the transport should close the connections that nobody reads.
+  [[nodiscard]] bool is_backlog_full() { return exceeds_total_limit(2); }
   void set_total_queue_limit(size_t byte_count) { total_limit_bytes_ = byte_count; }
 
   /// Returns false if the reply's client is not connected to this server. A client that does not read gets RETRY
@@ -128,6 +131,7 @@ class ClientRegistry {
   /// Returns an empty buffer unless `client` is in the shed share, knows the frame, and has no valid advice.
   Buffer take_due_advice(ClientId id, Client& client);
   bool is_backlog_excessive(size_t queued_bytes);
+  bool exceeds_total_limit(size_t factor);
   void publish_event(ClientId client, bool is_connected);
   void erase_client(ClientId client);
   void stretch_timeouts(ConnectionId new_connection);

@@ -38,7 +38,8 @@ void MemoryAccount::update_budgets() {
                          limits_.max_spare_bytes);
   if (spare_bytes >= kUnlimitedMemoryBytes || is_bug_seeded("no_memory_account")) {
     server_share_ = {};
-    log_bytes_ = thread_bytes_ = SIZE_MAX;
+    log_bytes_ = thread_bytes_ = partial_request_bytes_ = SIZE_MAX;
+    is_exhausted_ = false;
     return;
   }
 
@@ -53,6 +54,8 @@ void MemoryAccount::update_budgets() {
   server_share_ = {.pending_bytes = std::clamp(unused_bytes / 4, traffic_bytes / 32, traffic_bytes / 8),
                    .push_bytes = std::max(traffic_bytes / 4 * 3, kMinPushShareBytes)};
   thread_bytes_ = std::max<size_t>(server_share_.pending_bytes / thread_count_, kMinThreadBudgetBytes);
+  partial_request_bytes_ = std::max<size_t>(traffic_bytes / 8, 2 * kMinThreadBudgetBytes);
+  is_exhausted_ = unused_bytes < traffic_bytes / 8;
 }
 
 MemoryShare MemoryAccount::get_range_share(const Arc& arc) const {

@@ -67,6 +67,10 @@ class MemoryAccount {
   [[nodiscard]] size_t get_sibling_budget() const {
     return std::min(thread_bytes_ / thread_count_, limits_.retained_bytes);
   }
+  /// Per server: the requests that its clients' connections have only partly received.
+  [[nodiscard]] size_t get_partial_request_budget() const { return partial_request_bytes_; }
+  /// Whether the measured blocks take nearly all of the spare memory.
+  [[nodiscard]] bool is_exhausted() const { return is_exhausted_; }
 
  private:
   const MemorySource& memory_;
@@ -76,6 +80,8 @@ class MemoryAccount {
   MemoryShare server_share_;
   size_t log_bytes_ = 0;
   size_t thread_bytes_ = 0;
+  size_t partial_request_bytes_ = 0;
+  bool is_exhausted_ = false;
 };
 
 }  // namespace chainps

@@ -55,6 +55,8 @@ void MemoryAdmission::submit_request(Buffer request) {
     submit_fragment(std::move(request));
   } else if (operation == Operation::kImportRows) {
     submit_import(std::move(request));
+  } else if (operation == Operation::kCreateTable || operation == Operation::kCreateTableVersion3) {
+    submit_definition(std::move(request));
   } else {
     handle_admitted_(std::move(request));
   }
@@ -67,6 +69,24 @@ void MemoryAdmission::submit_import(Buffer request) {
     if (member.usage.can_copy_rows()) member = {id, server_.downstream_memory.usages[id]};
   }
   if (!member.usage.can_copy_rows()) return refuse_for_memory(request, member);
+  handle_admitted_(std::move(request));
+}
+
+// A range defines a table at its first use, which may be a pull. The tables of any usual model therefore fit in the
+// headroom, and only further ones need free memory.
+void MemoryAdmission::submit_definition(Buffer request) {
+  const TableSet& tables = log_.get_state().tables;
+  const TableRecord record = decode_table_record(request).value();
+  // An alteration is in the catalog already, and must reach every range.
+  if (record.get_version() > 0 || tables.find_table(record.id) != nullptr ||
+      tables.get_dropped_tables().contains(record.id))
+    return handle_admitted_(std::move(request));
+  const MemberUsage member = find_fullest_member();
+  const double allowance_bytes = server_.account.get_weight(replies_.get_arc()) *
+                                 static_cast<double>(get_tolerated_overhead(member.usage.configured_limit_bytes));
+  const bool is_full = member.usage.used_bytes >= member.usage.configured_limit_bytes;
+  if (is_full && static_cast<double>(tables.get_tables().size() * sizeof(RowTable)) > allowance_bytes)
+    return refuse_for_memory(request, member, "table");
   handle_admitted_(std::move(request));
 }
 
@@ -132,12 +152,13 @@ void MemoryAdmission::admit_fragment(Buffer fragment, size_t growth_bytes) {
   handle_admitted_(std::move(fragment));
 }
 
-void MemoryAdmission::refuse_for_memory(const Buffer& request, const MemberUsage& member) const {
+void MemoryAdmission::refuse_for_memory(const Buffer& request, const MemberUsage& member,
+                                        std::string_view subject) const {
   replies_.refuse_request(
       request, {ReplyCode::kMemoryLimit,
-                fmt::format("the new rows would exceed the memory limit of server '{}', whose rows and pending pushes "
+                fmt::format("the new {} would exceed the memory limit of server '{}', whose rows and pending pushes "
                             "take {} of {} bytes: add servers, drop a table, or {}",
-                            server_.map.format_names({member.server}), member.usage.used_bytes,
+                            subject, server_.map.format_names({member.server}), member.usage.used_bytes,
                             member.usage.limit_bytes, member.usage.describe_remedy())});
 }
 

@@ -60,10 +60,11 @@ class MemoryAdmission {
   };
 
   void submit_import(Buffer request);
+  void submit_definition(Buffer request);
   void submit_fragment(Buffer fragment);
   void decide_deferred_fragments();
   void admit_fragment(Buffer fragment, size_t growth_bytes);
-  void refuse_for_memory(const Buffer& request, const MemberUsage& member) const;
+  void refuse_for_memory(const Buffer& request, const MemberUsage& member, std::string_view subject = "rows") const;
   void release_window(LogIndex acknowledged_index);
 
   [[nodiscard]] MemberUsage find_fullest_member() const;

@@ -35,9 +35,11 @@ class Connection {
   void expect_input() { stall_detector_.expect_input(); }
   /// Call it every StallDetector::kCheckInterval while is_waiting_for_peer().
   [[nodiscard]] bool detect_stall() {
-    return is_open() && stall_detector_.detect_stall(channel_.socket, timeout_factor_);
+    return is_open() && (stall_detector_.detect_stall(channel_.socket, timeout_factor_) || detect_withheld_memory());
   }
-  [[nodiscard]] bool is_waiting_for_peer() const { return stall_detector_.is_waiting() || get_queued_bytes() > 0; }
+  [[nodiscard]] bool is_waiting_for_peer() const {
+    return stall_detector_.is_waiting() || get_queued_bytes() > 0 || reader_.has_partial_frame();
+  }
 
   void set_send_mode(SendMode mode);
   void set_timeout_factor(uint32_t factor);
@@ -50,6 +52,8 @@ class Connection {
   [[nodiscard]] ConnectionId get_id() const { return id_; }
 
  private:
+  /// Whether the peer has long neither finished a frame nor read its replies, while other peers need that memory.
+  [[nodiscard]] bool detect_withheld_memory();
   /// These are both false for a chain link, whose steady traffic needs no control of its ACKs.
   [[nodiscard]] bool sends_requests() const { return !is_chain_link() && channel_.role == ConnectionRole::kConnector; }
   [[nodiscard]] bool sends_replies() const { return !is_chain_link() && channel_.role == ConnectionRole::kAcceptor; }
@@ -64,6 +68,9 @@ class Connection {
   TimePoint write_time_;                         // Of a chain link's last write.
   TimePoint write_deadline_ = TimePoint::max();  // The earliest of the queued frames.
   Duration congested_write_interval_{};
+  // The stall checks since a partial frame, and since the queued output, last made progress.
+  uint32_t input_check_count_ = 0;
+  uint32_t output_check_count_ = 0;
   StallDetector stall_detector_;
   AcknowledgementPolicy acknowledgements_;
   NoticeAcknowledgementPolicy notice_acknowledgements_;

@@ -82,6 +82,11 @@ void ServerNode::handle_frame(ConnectionId connection, Buffer frame) {
   clients_.remove_connection(connection);
 }
 
+void ServerNode::handle_dropped_request(ConnectionId connection, const Buffer& header) {
+  if (clients_.record_activity(connection))
+    gateway_.send_reply(options_.thread_index, clients_.build_refusal(header, {ReplyCode::kRetry}));
+}
+
 void ServerNode::handle_close(ConnectionId connection, CloseReason reason) {
   if (service_ != nullptr) service_->handle_close(connection);
   if (links_.has_connection(connection)) links_.handle_close(connection, reason);

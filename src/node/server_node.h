@@ -50,6 +50,9 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   void handle_frame(ConnectionId connection, Buffer frame) override;
   void handle_close(ConnectionId connection, CloseReason reason) override;
   [[nodiscard]] size_t get_max_frame_bytes() const override { return kMaxRequestBytes; }
+  [[nodiscard]] size_t get_partial_request_limit() const override { return account_.get_partial_request_budget(); }
+  void handle_dropped_request(ConnectionId connection, const Buffer& header) override;
+  [[nodiscard]] bool is_short_of_memory() override { return account_.is_exhausted() || clients_.is_backlog_full(); }
   void handle_sibling_frames(const FrameBatch& batch);
 
   /// `service` must exist as long as the thread receives frames.

@@ -109,8 +109,13 @@ std::vector<ImportedRecord> list_imported_records(std::span<const std::byte> rec
 
 /// An empty table counts against the memory limit too, because every range has its own instance of thousands.
 std::shared_ptr<RowTable> allocate_table(const TableRecord& record, MemorySource& memory) {
-  return {new (memory.allocate(sizeof(RowTable))) RowTable(record.spec, memory, record.id), [&memory](RowTable* table) {
+  // Its name, its shared pointer, and its entries in the containers of the TableSet.
+  const size_t heap_bytes = record.spec.name.size() + 2 * kCacheLineBytes;
+  memory.resize_overhead(0, heap_bytes);
+  return {new (memory.allocate(sizeof(RowTable))) RowTable(record.spec, memory, record.id),
+          [&memory, heap_bytes](RowTable* table) {
             table->~RowTable();
+            memory.resize_overhead(heap_bytes, 0);
             memory.deallocate(reinterpret_cast<std::byte*>(table), sizeof(RowTable));
           }};
 }
@@ -422,7 +427,6 @@ Outcome TableSet::check_sections(const Buffer& request, bool is_read) const {
 void TableSet::apply_fragment(const Buffer& fragment) {
   if (fragment_filter_ && !fragment_filter_(get_header<RequestHeader>(fragment))) return;
   applied_bytes_ += fragment.size();
-  applied_row_count_ += count_rows(fragment);
   prefetch_short_sections(fragment, tables_.size());
   const std::span<const RequestHeader> pushes = list_push_headers(fragment);
   Buffer storage;
@@ -442,6 +446,7 @@ void TableSet::apply_fragment(const Buffer& fragment) {
     created_bytes_ +=
         change_table(slice.table, [&] { write_slice(*this, get_header<RequestHeader>(fragment), slice, storage); });
   });
+  applied_row_count_ += count_rows(fragment);  // The section headers are in the cache by now.
 }
 
 Buffer TableSet::answer_pull(const Buffer& request, bool is_bfloat16) const {

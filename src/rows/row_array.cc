@@ -22,8 +22,10 @@ size_t RowArray::compute_chunk_capacity(size_t record_bytes, size_t row_count) {
 }
 
 void RowArray::append_chunk(size_t row_count) {
-  const size_t byte_count = compute_chunk_capacity(record_bytes_, row_count) * record_bytes_;
-  end_ = memory_.allocate(round_up(byte_count, kCacheLineBytes));
+  const std::span<std::byte> chunk =
+      memory_.allocate_units(record_bytes_, compute_chunk_capacity(record_bytes_, row_count) * record_bytes_);
+  const size_t byte_count = chunk.size();
+  end_ = chunk.data();
   CHAINPS_CHECK(reinterpret_cast<uintptr_t>(end_ + byte_count) <= kAddressMask);
   chunk_end_ = end_ + byte_count;
   chunks_.push_back({end_, chunk_end_});

@@ -22,6 +22,7 @@ class RowArray {
   RowArray(const RowArray&) = delete;
   RowArray& operator=(const RowArray&) = delete;
 
+  [[nodiscard]] MemorySource& get_memory() const { return memory_; }
   [[nodiscard]] size_t get_row_count() const { return row_count_; }
   [[nodiscard]] size_t get_record_bytes() const { return record_bytes_; }
   [[nodiscard]] size_t get_allocated_bytes() const { return allocated_bytes_; }

@@ -32,7 +32,12 @@ struct TimeRebase {
 class alignas(kCacheLineBytes) StorePartition {
  public:
   StorePartition(TableId table, size_t record_bytes, MemorySource& memory)
-      : index_(memory), records_(record_bytes, memory), get_position_(table) {}
+      : index_(memory), records_(record_bytes, memory), get_position_(table) {
+    memory.resize_overhead(0, get_heap_bytes());
+  }
+  ~StorePartition() { records_.get_memory().resize_overhead(get_heap_bytes(), 0); }
+  StorePartition(const StorePartition&) = delete;
+  StorePartition& operator=(const StorePartition&) = delete;
 
   /// Each growth of an index reads all ids, which are then a cache miss each. Doubling it needs fewer of those reads,
   /// for 2 bytes more per row. See journal/row-creation.md.
@@ -114,6 +119,8 @@ class alignas(kCacheLineBytes) StorePartition {
  private:
   static constexpr Arc kNoPositions{UINT64_MAX, 0};
 
+  /// With the padding of its allocation, and its entries in the vectors of its RowStore.
+  static constexpr size_t get_heap_bytes() { return sizeof(StorePartition) + 3 * kCacheLineBytes; }
   static Arc extend_arc(const Arc& arc, RingPosition position) {
     return {std::min(arc.first, position), std::max(arc.last, position)};
   }

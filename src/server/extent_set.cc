@@ -1,5 +1,7 @@
 #include "server/extent_set.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <iterator>
 
@@ -8,9 +10,14 @@
 namespace chainps {
 namespace {
 
-size_t count_whole_pages(Extent extent) {
-  const size_t first_page_offset = round_up(extent.offset, kHugePageBytes);
-  return first_page_offset < extent.get_end() ? (extent.get_end() - first_page_offset) / kHugePageBytes : 0;
+size_t count_whole_pages(Extent extent, size_t page_bytes = kHugePageBytes) {
+  const size_t first_page_offset = round_up(extent.offset, page_bytes);
+  return first_page_offset < extent.get_end() ? (extent.get_end() - first_page_offset) / page_bytes : 0;
+}
+
+size_t count_partial_page_bytes(Extent extent) {
+  const size_t page_bytes = getpagesize();
+  return extent.size - count_whole_pages(extent, page_bytes) * page_bytes;
 }
 
 }  // namespace
@@ -36,6 +43,14 @@ std::optional<Extent> ExtentSet::take_bytes(size_t size) {
   if (best_fit == sizes_and_offsets_.end()) return std::nullopt;
   const auto [available_size, offset] = *best_fit;
   return take_part({offset, available_size}, {offset, size});
+}
+
+std::optional<Extent> ExtentSet::take_largest_extent(size_t min_size, size_t max_size) {
+  const auto end = sizes_and_offsets_.lower_bound({max_size + 1, 0});
+  if (end == sizes_and_offsets_.begin() || std::prev(end)->first < min_size) return std::nullopt;
+  const Extent extent{std::prev(end)->second, std::prev(end)->first};
+  erase_entry(extent);
+  return extent;
 }
 
 Extent ExtentSet::take_whole_page() {
@@ -72,12 +87,14 @@ void ExtentSet::insert_entry(Extent extent) {
   sizes_by_offset_.emplace(extent.offset, extent.size);
   sizes_and_offsets_.emplace(extent.size, extent.offset);
   whole_page_count_ += count_whole_pages(extent);
+  partial_page_bytes_ += count_partial_page_bytes(extent);
 }
 
 void ExtentSet::erase_entry(Extent extent) {
   sizes_by_offset_.erase(extent.offset);
   sizes_and_offsets_.erase({extent.size, extent.offset});
   whole_page_count_ -= count_whole_pages(extent);
+  partial_page_bytes_ -= count_partial_page_bytes(extent);
 }
 
 }  // namespace chainps

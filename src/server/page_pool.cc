@@ -75,6 +75,25 @@ PagePool::~PagePool() {
 
 std::byte* PagePool::allocate(size_t byte_count) { return allocate_extent(byte_count, allocated_bytes_); }
 
+std::span<std::byte> PagePool::allocate_units(size_t unit_bytes, size_t max_bytes) {
+  // Each chunk also takes 16 bytes of the heap.
+  constexpr size_t kMinFilledGapBytes = 4 * kCacheLineBytes;
+  // Short chunks are slower to scan, so the usual few gaps stay.
+  if (gap_bytes_ > get_tolerated_overhead(limit_bytes_) / 2) {
+    const Lock lock(mutex_);
+    const size_t min_bytes = std::max(unit_bytes, kMinFilledGapBytes);
+    if (const std::optional<Extent> gap = free_.take_largest_extent(min_bytes, get_extent_size(max_bytes))) {
+      const size_t byte_count = std::min(gap->size / unit_bytes * unit_bytes, max_bytes);
+      const size_t size = get_extent_size(byte_count);
+      if (size < gap->size) free_.add_extent({gap->offset + size, gap->size - size});
+      allocated_bytes_ += size;
+      report_gap_bytes();
+      return {base_ + gap->offset, byte_count};
+    }
+  }
+  return {allocate(max_bytes), max_bytes};
+}
+
 void PagePool::deallocate(std::byte* memory, size_t byte_count) {
   deallocate_blocks(std::array{std::span(memory, byte_count)});
 }
@@ -99,6 +118,7 @@ std::byte* PagePool::allocate_extent(size_t byte_count, std::atomic<size_t>& cou
     extent = free_.take_bytes(size);
   }
   counter += size;
+  report_gap_bytes();
   if (get_missing_page_count() > 0 || has_surplus_pages() || has_surplus_gaps()) work_available_.notify_one();
   return base_ + extent->offset;
 }
@@ -125,9 +145,12 @@ void PagePool::set_prefault_hint(size_t total_bytes) {
 size_t PagePool::get_footprint_bytes() const {
   const size_t allocated_bytes = allocated_bytes_;
   const size_t reserve_bytes = get_reserve_bytes(allocated_bytes) + kHysteresisPages * kHugePageBytes;
+  const size_t gap_bytes = gap_bytes_;
   // `resident_bytes_` includes the gaps that were returned, as all beyond this size are.
-  const size_t max_bytes = std::max(limit_bytes_, allocated_bytes) + limit_bytes_ / kMaxGapDivisor + reserve_bytes;
-  return std::max<size_t>(hint_bytes_, std::min(subtract_saturating(resident_bytes_, log_bytes_), max_bytes));
+  const size_t max_bytes =
+      std::max(limit_bytes_, allocated_bytes + gap_bytes) + limit_bytes_ / kMaxGapDivisor + reserve_bytes;
+  const size_t pool_bytes = std::min(subtract_saturating(resident_bytes_, log_bytes_), max_bytes);
+  return std::max<size_t>(hint_bytes_, pool_bytes) + subtract_saturating(get_overhead_bytes(), gap_bytes);
 }
 
 size_t PagePool::get_target_free_page_count() const {
@@ -170,6 +193,11 @@ void PagePool::coalesce_freed_extents() {
     recently_freed_bytes_ += freed_.front().size;
     freed_.pop_front();
   }
+  report_gap_bytes();
+}
+
+void PagePool::report_gap_bytes() {
+  resize_overhead(gap_bytes_.exchange(free_.get_partial_page_bytes()), free_.get_partial_page_bytes());
 }
 
 void PagePool::run_maintenance() {

@@ -19,7 +19,7 @@ namespace chainps {
 /// returns surplus pages to the operating system. A caller takes a page fault only if it outruns that thread.
 ///
 /// A dropped table leaves gaps that other tables' chunks may not fit. Once they would take the pool past its limit,
-/// their memory is returned too.
+/// their whole base pages are returned too. The rest counts as overhead, and is filled with shorter chunks.
 class PagePool final : public MemorySource {
  public:
   /// Throws kResourceExhausted if the address range cannot be reserved.
@@ -29,6 +29,7 @@ class PagePool final : public MemorySource {
   PagePool& operator=(const PagePool&) = delete;
 
   std::byte* allocate(size_t byte_count) override;
+  std::span<std::byte> allocate_units(size_t unit_bytes, size_t max_bytes) override;
   void deallocate(std::byte* memory, size_t byte_count) override;
   void deallocate_blocks(std::span<const std::span<std::byte>> blocks) override;
   std::shared_ptr<std::byte[]> allocate_log_segment(size_t byte_count) override;
@@ -59,6 +60,7 @@ class PagePool final : public MemorySource {
   Extent take_unbacked_pages(size_t byte_count);
   void add_resident_pages(Extent pages);
   void coalesce_freed_extents();
+  void report_gap_bytes();
   void prefault_in_parallel(Lock& lock);
   void release_page(Lock& lock);
   void release_next_gap(Lock& lock);
@@ -70,6 +72,7 @@ class PagePool final : public MemorySource {
   std::atomic<size_t> log_bytes_ = 0;
   std::atomic<size_t> resident_bytes_ = 0;
   std::atomic<size_t> hint_bytes_ = 0;
+  std::atomic<size_t> gap_bytes_ = 0;  // Those that count as overhead.
 
   std::mutex mutex_;
   std::condition_variable work_available_;

@@ -75,6 +75,12 @@ class ConnectionHandler {
   virtual void handle_close(ConnectionId connection, CloseReason reason) = 0;
   /// A larger frame closes its connection before memory is allocated for it. Chain links are exempt.
   [[nodiscard]] virtual size_t get_max_frame_bytes() const { return kMaxFrameBytes; }
+  /// Bounds the partly received requests of the whole process. Chain links are exempt.
+  [[nodiscard]] virtual size_t get_partial_request_limit() const { return SIZE_MAX; }
+  /// Replaces handle_frame() for a request beyond that limit. `header` is its RequestHeader, and its body is skipped.
+  virtual void handle_dropped_request(ConnectionId /*connection*/, const Buffer& /*header*/) {}
+  /// If so, a connection that holds memory and makes no progress closes with kBroken. Chain links are exempt.
+  [[nodiscard]] virtual bool is_short_of_memory() { return false; }
 };
 
 /// All that protocol code sees of the outside: ordered connections, a monotonic clock, timers and random numbers.

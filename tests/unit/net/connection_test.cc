@@ -6,6 +6,7 @@
 
 #include "network_fixture.h"
 #include "os/resources.h"
+#include "wire/request.h"
 
 namespace chainps {
 namespace {
@@ -37,6 +38,22 @@ TEST_P(ConnectionTest, DeliversFramesOfEverySizeInOrder) {
     ASSERT_TRUE(view_as_text(client.frames[index]) == view_as_text(frames[index])) << index;
     ASSERT_EQ(reinterpret_cast<uintptr_t>(client.frames[index].data()) % kFrameAlignment, 0);
   }
+}
+
+TEST_P(ConnectionTest, KeepsOnlyTheHeadersOfRequestsBeyondThePartialRequestLimit) {
+  server.partial_request_limit = kMiB;
+  const ConnectionId connection = loop.open_connection(endpoint, client);
+  std::mt19937_64 random(1);
+  std::vector<Buffer> frames;
+  while (frames.size() < 1000) frames.push_back(make_frame(8 + random() % (1U << (random() % 23)), frames.size()));
+  for (const Buffer& frame : frames) loop.send_frame(connection, frame);
+  run_until([&] { return server.frames.size() == frames.size(); });
+
+  for (size_t index = 0; index < frames.size(); ++index) {
+    const size_t size = frames[index].size() > kMiB ? sizeof(RequestHeader) : frames[index].size();
+    ASSERT_TRUE(view_as_text(server.frames[index]) == view_as_text(frames[index].slice(0, size))) << index;
+  }
+  EXPECT_EQ(FrameReader::get_total_charged_bytes(), 0U);
 }
 
 TEST_P(ConnectionTest, SendsMoreBuffersThanOneSystemCallTakes) {

@@ -16,7 +16,10 @@ struct RecordingHandler : ConnectionHandler {
   void handle_open(ConnectionId connection) override { connections.push_back(connection); }
   void handle_frame(ConnectionId /*connection*/, Buffer frame) override { frames.push_back(std::move(frame)); }
   void handle_close(ConnectionId /*connection*/, CloseReason reason) override { close_reasons.push_back(reason); }
+  [[nodiscard]] size_t get_partial_request_limit() const override { return partial_request_limit; }
+  void handle_dropped_request(ConnectionId /*connection*/, const Buffer& header) override { frames.push_back(header); }
 
+  size_t partial_request_limit = SIZE_MAX;
   std::vector<ConnectionId> connections;
   std::vector<Buffer> frames;
   std::vector<CloseReason> close_reasons;

@@ -134,5 +134,36 @@ TEST(PagePoolTest, ReleasesTheGapsThatWouldExceedTheLimit) {
   }
 }
 
+/// Fills `pool` with chunks of `chunk_bytes`, and frees every second one.
+void create_gaps(PagePool& pool, size_t chunk_bytes) {
+  std::vector<std::byte*> chunks;
+  while (pool.get_usage().get_free_bytes() > 0) chunks.push_back(pool.allocate(chunk_bytes));
+  for (size_t index = 0; index < chunks.size(); index += 2) pool.deallocate(chunks[index], chunk_bytes);
+}
+
+TEST(PagePoolTest, FillsSmallGapsWithShorterChunks) {
+  constexpr size_t kLimitBytes = 128 * kMiB;
+  constexpr size_t kRecordBytes = 1000;
+  PagePool pool(kLimitBytes);
+  create_gaps(pool, 2 * kKiB);
+  while (pool.get_usage().get_free_bytes() > 0) {
+    const std::span<std::byte> chunk = pool.allocate_units(kRecordBytes, 16 * kRecordBytes);
+    ASSERT_TRUE(!chunk.empty() && chunk.size() % kRecordBytes == 0);
+  }
+  EXPECT_GE(pool.get_allocated_bytes(), kLimitBytes);
+  EXPECT_LE(pool.get_resident_bytes(), kLimitBytes + kIdleBytes);
+}
+
+TEST(PagePoolTest, GapsThatFitNoChunkCountAgainstTheLimit) {
+  constexpr size_t kLimitBytes = 128 * kMiB;
+  PagePool pool(kLimitBytes);
+  create_gaps(pool, 2 * kKiB);
+  while (pool.get_usage().get_free_bytes() > 0) pool.allocate_units(4 * kKiB, 16 * kKiB);
+  EXPECT_LE(pool.get_resident_bytes(), kLimitBytes + kIdleBytes);
+  EXPECT_GE(pool.get_footprint_bytes(), kLimitBytes);
+  pool.set_savable_bytes(kLimitBytes / 4);  // The gaps take no disk space.
+  EXPECT_EQ(pool.get_usage().used_bytes, pool.get_allocated_bytes());
+}
+
 }  // namespace
 }  // namespace chainps
