@@ -72,6 +72,8 @@ void DiskAdmission::submit_request(Buffer request) {
     replies_.report_later_push(header,
                                std::max(small_queue_.get_latest_start_time(), large_queue_.get_latest_start_time()));
   }
+  if (is_announcement(request))
+    return (is_large_fragment(request) ? large_queue_ : small_queue_).submit_announcement(request);
   const RequestClass request_class = classify_request(request);
   if (request_class == RequestClass::kLargeFragment) return large_queue_.submit_fragment(std::move(request));
   if (header.operation == Operation::kStage && !has_disk_space(header))

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/test_hooks.h"
+#include "wire/sections.h"
 
 namespace chainps {
 namespace {
@@ -25,11 +27,20 @@ constexpr Duration kAdmissionPollInterval = 1ms;
 constexpr uint32_t kOrderedFragmentVersion = 5;
 /// The notices that a fragment waits precede the timeouts after which its client would send it again.
 constexpr Duration kFirstNoticeDelay = 200ms;
-/// How long the space for a discarded fragment stays reserved after its RETRY.
+/// How long the space for a discarded fragment stays reserved after its request.
 constexpr Duration kReservationTimeout = 1s;
 /// The header of a discarded fragment takes a quarter of this.
 constexpr uint64_t kWaitingBytesPerHeader = kKiB;
 constexpr uint64_t kMinDiscardedCount = 512;
+
+/// Returns the size of the `fragments` before `key`. It stops counting at `max_bytes`.
+template <class Fragments>
+uint64_t count_bytes_before(const Fragments& fragments, const typename Fragments::key_type& key, uint64_t max_bytes) {
+  uint64_t byte_count = 0;
+  for (auto next = fragments.begin(); next != fragments.end() && next->first < key && byte_count < max_bytes; ++next)
+    byte_count += next->second.byte_count;
+  return byte_count;
+}
 
 }  // namespace
 
@@ -57,6 +68,7 @@ bool is_pipelined_fragment(const RangeLog& log, const RequestHeader& fragment) {
 // long, and would otherwise make every other worker's small push wait for that link.
 PushQueue::Limits select_fragment_limits(const RangeLog& log, const Buffer& fragment, PushQueue::Limits limits) {
   if (is_large_fragment(fragment) || !is_pipelined_fragment(log, get_header<RequestHeader>(fragment))) return limits;
+  if (is_bug_seeded("pipelined_pushes_fill_the_queue")) return limits;
   limits.overtaking_bytes = limits.new_push_bytes - limits.new_push_bytes / 4;
   limits.pending_bytes = limits.new_push_bytes - limits.new_push_bytes / 8 * 3;
   limits.new_push_bytes = limits.new_push_bytes - limits.new_push_bytes / 8 * 5;
@@ -108,15 +120,49 @@ void PushQueue::deliver_commit(const RequestHeader& fragment) {
                                             0));
 }
 
-void PushQueue::add_waiting_fragment(Buffer fragment, const Limits& limits) {
-  const auto& header = get_header<RequestHeader>(fragment);
+void PushQueue::submit_announcement(const Buffer& announcement) {
+  const auto& header = get_header<RequestHeader>(announcement);
+  const FragmentKey key = get_fragment_key(header);
+  if (const auto position = waiting_.find(key); position != waiting_.end()) {
+    // The client has repeated a request whose payload is here.
+    const auto& original = get_header<RequestHeader>(position->second.frame);
+    if (original.client == header.client && original.request_id == header.request_id &&
+        original.get_gateway() == header.get_gateway()) {
+      return replies_.report_later_push(header, latest_start_time_);
+    }
+  }
+  if (!header.get_push_start_time()) deliver_commit(header);
+  prepare_insertion(header);
+  discarded_[key] = {announcement.compact(), get_fragment_bytes(announcement),
+                     server_.transport.get_time() + kQueueNoticeInterval};
+  const Limits limits = compute_limits_();
+  admit_waiting_fragments(limits);
+  discard_excess_fragments(limits);
+  if (discarded_.contains(key)) report_deferral(announcement);
+}
+
+PushQueue::FragmentKey PushQueue::get_fragment_key(const RequestHeader& fragment) {
+  return {{fragment.get_push_start_time().value_or(Duration{}), fragment.worker, fragment.sequence},
+          fragment.fragment_index,
+          fragment.arc};
+}
+
+bool PushQueue::supports_announcements(const Buffer& fragment) const {
+  return is_announcement(fragment) ||
+         server_.clients.get_protocol_version(get_header<RequestHeader>(fragment).client) >= kAnnouncementVersion;
+}
+
+void PushQueue::report_deferral(const Buffer& fragment) const {
+  if (supports_announcements(fragment)) return replies_.refuse_request(fragment, {ReplyCode::kDeferred});
+  replies_.report_later_push(get_header<RequestHeader>(fragment), latest_start_time_);
+}
+
+void PushQueue::prepare_insertion(const RequestHeader& header) {
   if (const std::optional<Duration> start_time = header.get_push_start_time()) {
     latest_start_time_ = std::max(latest_start_time_, *start_time);
     if (latest_start_time_ - *start_time > kToleratedClockSkew) replies_.report_later_push(header, latest_start_time_);
   }
-  const FragmentKey key{{header.get_push_start_time().value_or(Duration{}), header.worker, header.sequence},
-                        header.fragment_index,
-                        header.arc};
+  const FragmentKey key = get_fragment_key(header);
   for (Fragments* fragments : {&waiting_, &discarded_, &requested_}) {
     const auto position = fragments->find(key);
     const Buffer replaced = position != fragments->end() ? take_fragment(*fragments, position) : Buffer{};
@@ -125,6 +171,11 @@ void PushQueue::add_waiting_fragment(Buffer fragment, const Limits& limits) {
     const bool is_same_request = other.client == header.client && other.request_id == header.request_id;
     if (!is_same_request) replies_.refuse_request(replaced, {ReplyCode::kRetry});
   }
+}
+
+void PushQueue::add_waiting_fragment(Buffer fragment, const Limits& limits) {
+  prepare_insertion(get_header<RequestHeader>(fragment));
+  const FragmentKey key = get_fragment_key(get_header<RequestHeader>(fragment));
   const size_t byte_count = fragment.size();
   waiting_bytes_ += byte_count;
   waiting_[key] = {std::move(fragment), byte_count, server_.transport.get_time() + kFirstNoticeDelay};
@@ -147,13 +198,29 @@ void PushQueue::discard_excess_fragments(const Limits& limits) {
     auto node = waiting_.extract(position);
     waiting_bytes_ -= node.mapped().byte_count;
     node.mapped().frame = node.mapped().frame.slice(0, sizeof(RequestHeader)).compact();
-    replies_.report_later_push(get_header<RequestHeader>(node.mapped().frame), latest_start_time_);
+    report_deferral(node.mapped().frame);
     node.mapped().deadline = server_.transport.get_time() + kQueueNoticeInterval;
     discarded_.insert(std::move(node));
   }
   // The headers take memory too.
   while (discarded_.size() > std::max(limits.waiting_bytes / kWaitingBytesPerHeader, kMinDiscardedCount))
     replies_.refuse_request(take_fragment(discarded_, std::prev(discarded_.end())), {ReplyCode::kRetry});
+}
+
+uint64_t PushQueue::count_absent_bytes(const PushKey& push, uint64_t max_bytes) const {
+  const auto is_pipelined = [this](const PushKey& key) {
+    return request_class_ == RequestClass::kSmallFragment &&
+           key.sequence > log_.get_state().sessions.get_commit(key.worker).sequence + 1;
+  };
+  uint64_t byte_count = 0;
+  for (const Fragments* fragments : {&requested_, &discarded_}) {
+    for (const auto& [key, fragment] : *fragments) {
+      if (key.push >= push || byte_count >= max_bytes) break;
+      // A worker's oldest push passes the pipelined ones, whose payloads may be on a slow link.
+      if (!is_pipelined(key.push) || is_pipelined(push)) byte_count += fragment.byte_count;
+    }
+  }
+  return byte_count;
 }
 
 void PushQueue::request_discarded_fragments(const Limits& limits) {
@@ -163,10 +230,18 @@ void PushQueue::request_discarded_fragments(const Limits& limits) {
     if (!has_turn) position = discarded_.begin();
     // Invariant: the fragments that fill the queue never keep out one that they wait for.
     const bool is_awaited = has_turn || waiting_.empty() || position->first < waiting_.begin()->first;
-    if (waiting_bytes_ + position->second.byte_count > limits.waiting_bytes && !(is_awaited && requested_.empty()))
-      return;
+    const auto has_space = [&](uint64_t byte_count) {
+      return byte_count + position->second.byte_count <= limits.waiting_bytes;
+    };
+    if (!has_space(waiting_bytes_) && !(is_awaited && requested_.empty())) {
+      if (waiting_.empty() || waiting_.rbegin()->first < position->first) return;
+      // It displaces a younger fragment.
+      const uint64_t requested_bytes = count_bytes_before(requested_, {{Duration::max()}}, limits.waiting_bytes);
+      if (!has_space(requested_bytes + count_bytes_before(waiting_, position->first, limits.waiting_bytes))) return;
+    }
     auto node = discarded_.extract(position);
-    replies_.refuse_request(std::exchange(node.mapped().frame, {}), {ReplyCode::kRetry});
+    const Buffer frame = std::exchange(node.mapped().frame, {});
+    replies_.refuse_request(frame, {supports_announcements(frame) ? ReplyCode::kSendFragment : ReplyCode::kRetry});
     node.mapped().deadline = server_.transport.get_time() + kReservationTimeout;
     waiting_bytes_ += node.mapped().byte_count;
     requested_.insert(std::move(node));
@@ -263,6 +338,8 @@ PushQueue::Fragments::iterator PushQueue::select_fragment_by_turn(const Limits& 
       current_push_time_ = now;
       return waiting_.end();
     }
+    // The turn would have to be taken back once the payload of an older push arrives.
+    if (count_absent_bytes(oldest_push, 1) > 0) return waiting_.end();
     if (const SessionRecord* session = find_current_session()) {
       if (!try_preempt_current_push(*session, limits)) return waiting_.end();
     } else if (forget_finished_pushes(); !admitted_pushes_.empty() && admitted_pushes_.begin()->first < oldest_push) {
@@ -291,14 +368,26 @@ PushQueue::Fragments::iterator PushQueue::select_fragment(const Limits& limits) 
   const bool is_late =
       push.start_time == Duration{} || (!admitted_pushes_.empty() && push <= admitted_pushes_.rbegin()->first);
   const Limits own_limits = select_fragment_limits(log_, waiting_.begin()->second.frame, limits);
-  const bool has_room = get_pending_bytes() < (is_late ? own_limits.pending_bytes : own_limits.new_push_bytes);
+  const uint64_t limit_bytes = is_late ? own_limits.pending_bytes : own_limits.new_push_bytes;
+  const bool has_room = get_pending_bytes() + count_absent_bytes(push, limit_bytes) < limit_bytes;
   return has_room ? waiting_.begin() : select_fragment_by_turn(own_limits);
 }
 
-uint64_t PushQueue::find_excessive_push_bytes(const FragmentKey& fragment, const Limits& limits) const {
+uint64_t PushQueue::find_excessive_push_bytes(const Buffer& fragment, const Limits& limits) const {
   if (get_pending_bytes() <= limits.push_bytes) return 0;
-  const uint64_t byte_count = log_.get_state().sessions.count_push_bytes(fragment.push.worker, fragment.push.sequence);
-  return byte_count > limits.push_bytes ? byte_count : 0;
+  const auto& header = get_header<RequestHeader>(fragment);
+  const uint64_t byte_count = log_.get_state().sessions.count_push_bytes(header.worker, header.sequence);
+  if (byte_count <= limits.push_bytes) return 0;
+  // A few wide rows spread unevenly over the ranges, but evenly over a server's. If the whole push fits, a range may
+  // therefore exceed its share by what chance explains.
+  constexpr double kToleratedDeviations = 5;
+  const auto row_bytes =
+      static_cast<double>(fragment.size()) / std::max(static_cast<double>(count_rows(fragment)), 1.0);
+  const auto limit_bytes = static_cast<double>(limits.push_bytes);
+  const bool is_uneven = row_bytes * header.total_row_count * replies_.get_arc().get_share() <= limit_bytes &&
+                         static_cast<double>(byte_count) <=
+                             limit_bytes + row_bytes + kToleratedDeviations * std::sqrt(limit_bytes * row_bytes);
+  return is_uneven ? 0 : byte_count;
 }
 
 void PushQueue::admit_waiting_fragments(const Limits& limits) {
@@ -307,7 +396,7 @@ void PushQueue::admit_waiting_fragments(const Limits& limits) {
     const auto position = select_fragment(limits);
     if (position == waiting_.end()) break;
     admitted_bytes += position->second.byte_count;
-    if (const uint64_t push_bytes = find_excessive_push_bytes(position->first, limits); push_bytes > 0) {
+    if (const uint64_t push_bytes = find_excessive_push_bytes(position->second.frame, limits); push_bytes > 0) {
       record_probe("push_exceeds_spare_memory");
       replies_.refuse_request(
           take_fragment(waiting_, position),
@@ -351,7 +440,11 @@ void PushQueue::handle_tick() {
       } else if (deadline <= now) {
         deadline = now + kQueueNoticeInterval;
         frame = frame.compact();  // It would keep the blocks of other fragments allocated.
-        replies_.report_later_push(get_header<RequestHeader>(frame), latest_start_time_);
+        if (fragments == &discarded_) {
+          report_deferral(frame);
+        } else {
+          replies_.report_later_push(get_header<RequestHeader>(frame), latest_start_time_);
+        }
       }
     }
   }

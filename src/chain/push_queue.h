@@ -14,7 +14,8 @@ namespace chainps {
 /// each filled one range would wait for each other forever. Invariant: all heads order the pushes alike, by the start
 /// time that the client states, and then by worker and sequence. A push commits after its worker's earlier ones, which
 /// are older. A client whose clock is ahead would wait behind all others, so the head tells those its start time, and
-/// they advance their clocks. The admission has four steps, by the bytes that the range holds:
+/// they advance their clocks. The admission has four steps, by the bytes that the range holds, and those of older
+/// fragments whose payloads have yet to arrive:
 ///
 ///  1. Below `new_push_bytes`, any fragment is admitted.
 ///  2. Below `pending_bytes`, only those of pushes that are no younger than one that is admitted already. Fragments
@@ -29,9 +30,10 @@ namespace chainps {
 /// completes or stalls and is aborted. The client sends each range its fragments regardless of the others, so the
 /// oldest push completes. Its commit passes the queue, and frees its memory.
 ///
-/// The youngest fragments beyond `waiting_bytes` are **discarded**, and only their headers keep their positions. Each
-/// gets its RETRY once the queue has reserved space for it. Its payload therefore crosses the link about twice however
-/// long it waits, and retries arrive only as fast as the chain takes them.
+/// The youngest fragments beyond `waiting_bytes` are **discarded**, and only their headers keep their positions. The
+/// queue requests each once it has reserved space for it. A client that hears of a discarded fragment only
+/// **announces** its next ones, and its retries, with their headers. Under overload a payload therefore crosses the
+/// link once, and payloads arrive only as fast as the chain takes them.
 class PushQueue {
  public:
   struct Limits {
@@ -57,6 +59,8 @@ class PushQueue {
 
   /// Head only, after SYNC. Passes the valid `fragment` to the next stage or answers RETRY, now or later.
   void submit_fragment(Buffer fragment);
+  /// Head only, after SYNC. Answers the valid `announcement` with kSendFragment or RETRY, now or later.
+  void submit_announcement(const Buffer& announcement);
   void refuse_waiting_fragments();
   /// Answers RETRY to the fragments of inactive clients, and tells the other clients that theirs still wait.
   void handle_tick();
@@ -88,9 +92,9 @@ class PushQueue {
   };
 
   struct QueuedFragment {
-    Buffer frame;           // Only the header once it is discarded, and empty once it has had its RETRY.
+    Buffer frame;           // Only the header once it is discarded, and empty once it is requested.
     size_t byte_count = 0;  // Of the whole fragment.
-    TimePoint deadline;     // Of the next notice to its client or, after its RETRY, of its reservation.
+    TimePoint deadline;     // Of the next notice to its client or, once it is requested, of its reservation.
   };
   using Fragments = std::map<FragmentKey, QueuedFragment>;
 
@@ -118,18 +122,26 @@ class PushQueue {
   [[nodiscard]] bool try_preempt_current_push(const SessionRecord& session, const Limits& limits);
   void adopt_staged_push();
 
+  static FragmentKey get_fragment_key(const RequestHeader& fragment);
+  /// Removes any earlier transmission of the fragment, and tells its client of a later start time.
+  void prepare_insertion(const RequestHeader& header);
+  /// Whether the client of the discarded `fragment` understands kDeferred and kSendFragment.
+  [[nodiscard]] bool supports_announcements(const Buffer& fragment) const;
+  void report_deferral(const Buffer& fragment) const;
   void add_waiting_fragment(Buffer fragment, const Limits& limits);
   void deliver_commit(const RequestHeader& fragment);
   /// Removes `position` from `fragments`, which is one of the three maps, and returns its frame.
   Buffer take_fragment(Fragments& fragments, Fragments::iterator position);
   void discard_excess_fragments(const Limits& limits);
+  /// Counts the discarded and the requested fragments of the pushes that are older than `push`, up to `max_bytes`.
+  [[nodiscard]] uint64_t count_absent_bytes(const PushKey& push, uint64_t max_bytes) const;
   void request_discarded_fragments(const Limits& limits);
   /// Returns the fragment to admit next, or the end. May replace `current_push_`.
   Fragments::iterator select_fragment(const Limits& limits);
   /// The same beyond the first two steps.
   Fragments::iterator select_fragment_by_turn(const Limits& limits);
   /// Returns the bytes that the push of `fragment` has staged if they exceed the limit, and otherwise 0.
-  [[nodiscard]] uint64_t find_excessive_push_bytes(const FragmentKey& fragment, const Limits& limits) const;
+  [[nodiscard]] uint64_t find_excessive_push_bytes(const Buffer& fragment, const Limits& limits) const;
   void admit_waiting_fragments(const Limits& limits);
 
   const ServerContext& server_;
@@ -140,7 +152,7 @@ class PushQueue {
   std::function<Limits()> compute_limits_;
   Fragments waiting_;
   Fragments discarded_;
-  Fragments requested_;                              // Discarded fragments that have had their RETRY.
+  Fragments requested_;                              // Discarded fragments for which space is reserved.
   size_t waiting_bytes_ = 0;                         // Of `waiting_` and `requested_`.
   std::map<PushKey, AdmittedPush> admitted_pushes_;  // In this epoch, and perhaps still staged.
   Duration latest_start_time_{};

@@ -95,6 +95,7 @@ Outcome RangeState::apply_entry(const Buffer& entry, RowReservation reservation)
     case Operation::kDigest:
     case Operation::kListRows:
     case Operation::kListSessions:
+    case Operation::kAnnounceFragment:
       break;
   }
   return {};

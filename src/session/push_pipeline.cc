@@ -97,9 +97,8 @@ void PushPipeline::handle_stage_reply(Push& push, const Reply& reply) {
   }
   if (reply.status.is_ok()) progress_time_ = router_.get_transport().get_time();
   if (reply.status.is_ok() && push.observer) push.observer(reply);
-  const bool was_blocked = partly_sent_push_ != nullptr;
-  if (was_blocked) resume_last_push();
-  if (!push.has_pending_requests() || (was_blocked && partly_sent_push_ == nullptr)) advance_window();
+  if (partly_sent_push_ != nullptr) resume_last_push();
+  if (!push.has_pending_requests() || sent_count_ < pushes_.size()) advance_window();
 }
 
 void PushPipeline::advance_window() {
@@ -188,6 +187,12 @@ bool PushPipeline::can_send_next_push() const {
   // The last step is known only once all earlier pushes have their outcomes.
   if (const Push& push = pushes_[sent_count_]; push.keeps_last_step && !push.fragments.empty() && sent_count_ > 0)
     return false;
+  // Invariant: a push reaches all heads at about its start time. If it waited for a window after that, it would pass
+  // pushes that other heads have admitted, and one of them would have to be aborted.
+  const auto has_window = [this](const Buffer& fragment) {
+    return get_header<RequestHeader>(fragment).is_extra_fragment() || router_.can_send_fragment(fragment);
+  };
+  if (router_.are_fragments_queued() && !std::ranges::all_of(pushes_[sent_count_].fragments, has_window)) return false;
   // Invariant: a worker's pushes are applied in step order. Fragments that are applied on arrival have no commit to
   // order them, and a refusal, a retry or merging lets one overtake another.
   const bool is_serial =

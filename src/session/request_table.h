@@ -16,6 +16,15 @@ enum class RequestState : uint8_t {
   kAwaitingTables,  // It is transmitted once its range has created the tables that it names.
 };
 
+/// What has become of the last transmission of a fragment. See PushQueue.
+enum class FragmentFlow : uint8_t {
+  kSent,       // With its payload, as all other requests are.
+  kRefused,    // Its next transmission is an announcement.
+  kAnnounced,  // It awaits kSendFragment.
+  kDeferred,   // The same, after the head has reported that it has no space.
+  kRequested,  // Its next transmission has the payload.
+};
+
 struct PendingRequest {
   RequestGroup* group = nullptr;  // Null in a free slot.
   Buffer frame;
@@ -28,6 +37,7 @@ struct PendingRequest {
   bool was_sent = false;
   bool has_probed = false;  // The members were probed since the last transmission.
   bool is_queued = false;   // Its head has reported that the last transmission waits.
+  FragmentFlow flow = FragmentFlow::kSent;
   uint32_t range_index = 0;
   Epoch epoch{};
   uint32_t refusal_count = 0;  // Both counts restart with each epoch.

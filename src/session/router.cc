@@ -34,6 +34,9 @@ constexpr Duration kMinProbeTimeout = 250ms;
 constexpr size_t kMaxPendingProbes = 10;
 /// Relaying this much costs a server as much as the socket write and read that a range group saves.
 constexpr size_t kMaxGroupedBytesPerWrite = 32 * kKiB;
+/// A smaller fragment costs the links little more than an announcement and its replies. It needs no slow start, and no
+/// announcement unless a queue is full.
+constexpr size_t kMinAnnouncedBytes = 2 * kKiB;
 /// One timer serves all requests. It scans them at least this often, and at most once per kMinScanInterval.
 constexpr Duration kMaxScanInterval = 50ms;
 constexpr Duration kMinScanInterval = 1ms;
@@ -101,12 +104,18 @@ void Router::update_map(const ClusterMap& map) {
       [this](const PendingRequest& request) { get_window(request.range_index).add_bytes(request.window_bytes); });
 }
 
-void Router::record_queued_fragment() { queueing_deadline_ = transport_.get_time() + 2 * kQueueNoticeInterval; }
+void Router::record_queued_fragment() {
+  queueing_deadline_ = std::max(queueing_deadline_, transport_.get_time() + 2 * kQueueNoticeInterval);
+}
 
 bool Router::can_send_fragment(const Buffer& fragment) {
   const RingPosition position = get_header<RequestHeader>(fragment).arc.first;
-  return get_window(routes_.get_range_index()->find_range_index(position))
-      .has_space(SendWindow::count_bytes(fragment), get_max_window_bytes());
+  const SendWindow& window = get_window(routes_.get_range_index()->find_range_index(position));
+  // While a queue is full, pipelining gains nothing, and the heads' lower limits for it would leave their links idle.
+  if (transport_.get_time() < announcement_deadline_ && !is_large_fragment(fragment))
+    return window.has_space(fragment.size(), 0);
+  const size_t slow_start_bytes = fragment.size() < kMinAnnouncedBytes ? SIZE_MAX : window.get_slow_start_bytes();
+  return window.has_space(SendWindow::count_bytes(fragment), std::min(slow_start_bytes, get_max_window_bytes()));
 }
 
 void Router::probe_overdue_members(const RequestGroup& group) {
@@ -233,6 +242,7 @@ bool Router::try_transmit_group(std::span<PendingRequest* const> requests) {
   size_t byte_count = 0;
   bool prefers_gateway = false;
   for (const PendingRequest* request : requests) {
+    if (needs_announcement(*request)) return false;
     const RouteTable::Route& route = routes_.get_route(request->range_index);
     routes_.connect_participants(route);
     const RouteTable::Peer* head = route.members.front();
@@ -267,12 +277,34 @@ void Router::transmit_request(PendingRequest& request) {
   transport_.send_frame(entry_point.connection, prepare_transmission(request, entry_point));
 }
 
+// Invariant: under overload, a client sends no payload that a head would discard. The clients' connections far
+// outnumber the chain links, so such payloads would take nearly all of a server's bandwidth.
+bool Router::needs_announcement(const PendingRequest& request) const {
+  if (request.operation != Operation::kStage || request.flow == FragmentFlow::kRequested) return false;
+  const bool was_refused = request.flow != FragmentFlow::kSent && request.frame.size() >= kMinAnnouncedBytes;
+  return (was_refused || transport_.get_time() < announcement_deadline_) &&
+         classify_request(request.frame) != RequestClass::kOther && !is_bug_seeded("no_fragment_announcement");
+}
+
 Buffer Router::prepare_transmission(PendingRequest& request, const RouteTable::EntryPoint& entry_point) {
   const RangeConfig& range = routes_.get_map().ranges[request.range_index];
-  count_transmission(request, counters_);
-  // The transport may still hold the earlier transmission.
-  const bool is_retransmission = std::exchange(request.was_sent, true);
-  if (is_retransmission) request.frame = Buffer::copy_from(request.frame.get_bytes());
+  // Only the version of the server at the other end is known, so that must be the head.
+  const bool is_announced = needs_announcement(request) &&
+                            entry_point.gateway.value_or(GatewayAddress{}).member_index == 0 &&
+                            transport_.get_protocol_version(entry_point.connection) >= kAnnouncementVersion;
+  const bool is_retransmission = request.was_sent;
+  Buffer frame;
+  if (is_announced) {
+    record_probe("fragment_announced");
+    frame = encode_frame(get_header<RequestHeader>(request.frame), uint64_t{request.frame.size()});
+    get_header<RequestHeader>(frame).operation = Operation::kAnnounceFragment;
+  } else {
+    count_transmission(request, counters_);
+    // The transport may still hold the earlier transmission.
+    if (std::exchange(request.was_sent, true)) request.frame = Buffer::copy_from(request.frame.get_bytes());
+    frame = request.frame;
+  }
+  request.flow = is_announced ? FragmentFlow::kAnnounced : FragmentFlow::kSent;
   request.state = RequestState::kInFlight;
   request.send_time = transport_.get_time();
   // It is fixed now, because a stall also delays the other replies of a group, which raises the smoothed latency.
@@ -280,7 +312,7 @@ Buffer Router::prepare_transmission(PendingRequest& request, const RouteTable::E
   request.has_probed = request.is_queued = false;
   restart_timeout(request);
 
-  auto& header = get_header<RequestHeader>(request.frame);
+  auto& header = get_header<RequestHeader>(frame);
   header.range = range.id;
   header.epoch = range.epoch;
   header.client = routes_.get_hello().client;
@@ -294,7 +326,7 @@ Buffer Router::prepare_transmission(PendingRequest& request, const RouteTable::E
     header.worker = worker_;
     header.commit = commit_;
   }
-  return request.frame;
+  return frame;
 }
 
 void Router::delay_request(PendingRequest& request, Duration delay) {

@@ -102,6 +102,8 @@ class Router final : private ConnectionHandler {
   void transmit_request(PendingRequest& request);
   /// Returns the frame to send.
   Buffer prepare_transmission(PendingRequest& request, const RouteTable::EntryPoint& entry_point);
+  /// Whether the next transmission of `request` should await a reservation at the head.
+  [[nodiscard]] bool needs_announcement(const PendingRequest& request) const;
   void delay_request(PendingRequest& request, Duration delay);
   void schedule_retry(PendingRequest& request, Duration min_delay = {});
   void restart_timeout(PendingRequest& request);
@@ -123,6 +125,7 @@ class Router final : private ConnectionHandler {
   /// Returns false if `frame` is malformed.
   bool handle_reply(ConnectionId connection, const Buffer& frame);
   bool handle_refusal(ConnectionId connection, PendingRequest& request, const Buffer& frame);
+  void handle_deferral(PendingRequest& request);
   void release_commit(PendingRequest& request);
   void complete_request(PendingRequest& request, const Buffer& frame);
   void fail_request(PendingRequest& request, Status status, std::span<const std::byte> body = {});
@@ -148,6 +151,7 @@ class Router final : private ConnectionHandler {
   Duration smoothed_latency_{};
   Duration push_clock_offset_{};
   TimePoint queueing_deadline_ = TimePoint::min();
+  TimePoint announcement_deadline_ = TimePoint::min();  // Until then, some head's queue counts as full.
   ClientCounters counters_;
   Timer timer_;
   TableCreator table_creator_{*this};

@@ -9,6 +9,8 @@ namespace chainps {
 namespace {
 
 constexpr Duration kMaxRetryDelay = 1s;
+/// After a deferral. It outlasts the rest of that push and the computation of a step.
+constexpr Duration kAnnouncementDuration = 5s;
 /// A clock that is advanced to this time cannot overflow.
 constexpr Duration kMaxAdoptedPushTime = Duration::max() / 2;
 
@@ -94,9 +96,12 @@ bool Router::handle_reply(ConnectionId connection, const Buffer& frame) {
   if (frame.size() < sizeof(ReplyHeader)) return false;
   const auto& header = get_header<ReplyHeader>(frame);
   PendingRequest* request = requests_.find_request(header.request_id);
+  const Operation operation = header.operation == Operation::kAnnounceFragment ? Operation::kStage : header.operation;
   // It comes from the head, so the tail's answer may already have completed the request.
   if (header.code == ReplyCode::kLaterPush) {
-    if (header.operation == Operation::kStage) record_queued_fragment();
+    if (operation == Operation::kStage) record_queued_fragment();
+    // The fragment may wait longer behind those that were requested before it than it has waited for its request.
+    if (transport_.get_time() < announcement_deadline_) announcement_deadline_ = queueing_deadline_;
     if (request != nullptr && request->operation == Operation::kStage && request->is_in_flight())
       postpone_timeout(*request);
     return dispatch_body<Duration>(get_body<ReplyHeader>(frame), [&](Duration start_time) {
@@ -106,7 +111,7 @@ bool Router::handle_reply(ConnectionId connection, const Buffer& frame) {
   }
   // Request ids are not reused, so this also discards the replies to requests of earlier ballots.
   if (request == nullptr) return true;
-  if (header.client != routes_.get_hello().client || header.operation != request->operation) return false;
+  if (header.client != routes_.get_hello().client || operation != request->operation) return false;
   reported_client_count_ = header.client_count;
   routes_.set_client_count(header.client_count);
   if (header.code != ReplyCode::kOk) return handle_refusal(connection, *request, frame);
@@ -127,14 +132,26 @@ bool Router::handle_refusal(ConnectionId connection, PendingRequest& request, co
     case ReplyCode::kRetry:
       if (request.operation == Operation::kStage) release_commit(request);
       if (!request.is_in_flight()) return true;
-      if (request.operation == Operation::kStage)
+      if (request.operation == Operation::kStage) {
         get_window(request.range_index).record_refusal(get_max_window_bytes());
+        request.flow = FragmentFlow::kRefused;
+      }
       // A head refuses the entries that a congested link holds up. Prompt retries would take that link's bandwidth.
-      // But it refuses a fragment in its queue only once it has space for the retry.
+      // But one of protocol version 4 refuses a fragment in its queue only once it has space for the retry.
       if (request.is_queued) request.refusal_count = 0;
       schedule_retry(request,
                      request.is_queued ? Duration{} : std::min(estimate_chain_backlog(request), kMaxRetryDelay));
       return true;
+    case ReplyCode::kDeferred:
+      if (request.is_in_flight()) handle_deferral(request);
+      return request.operation == Operation::kStage;
+    case ReplyCode::kSendFragment:
+      // A repeated announcement may be answered twice.
+      if (request.is_in_flight() && request.flow != FragmentFlow::kSent) {
+        request.flow = FragmentFlow::kRequested;
+        transmit_request(request);
+      }
+      return request.operation == Operation::kStage;
     case ReplyCode::kApplying:
       if (request.is_in_flight()) transmit_request(request);
       return true;
@@ -176,6 +193,14 @@ bool Router::handle_refusal(ConnectionId connection, PendingRequest& request, co
     default:
       return false;
   }
+}
+
+void Router::handle_deferral(PendingRequest& request) {
+  announcement_deadline_ = queueing_deadline_ = transport_.get_time() + kAnnouncementDuration;
+  postpone_timeout(request);
+  if (std::exchange(request.flow, FragmentFlow::kDeferred) == FragmentFlow::kDeferred) return;
+  release_commit(request);
+  get_window(request.range_index).record_refusal(get_max_window_bytes());
 }
 
 // The head may refuse a fragment until the commit that it carries has released an earlier push, so CommitSender takes

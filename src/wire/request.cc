@@ -116,6 +116,12 @@ Status validate_request(const Buffer& frame) {
       return validate_body<ListRowsRequest>(frame);
     case Operation::kAdvanceTime:
       return validate_body<TimeEntry>(frame);
+    case Operation::kAnnounceFragment: {
+      const size_t byte_count = get_fragment_bytes(frame);
+      if (byte_count >= sizeof(RequestHeader) && byte_count <= kMaxRequestBytes) return {};
+      return make_status(kInvalid, "the announced fragment has {} bytes; expected {} to {}", byte_count,
+                         sizeof(RequestHeader), kMaxRequestBytes);
+    }
     case Operation::kBarrier:
       return frame.size() > sizeof(RequestHeader) ? validate_body<BarrierRequest>(frame) : Status{};
     case Operation::kListSessions:

@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "ring/arc.h"
+#include "wire/codec.h"
 #include "wire/frame.h"
 #include "wire/table_record.h"
 
@@ -28,8 +29,10 @@ inline constexpr size_t kTargetRequestBytes = 1 * kMiB;
 /// A server's limit on a request, and on the values of its reply.
 inline constexpr size_t kMaxRequestBytes = 4 * kMiB;
 
-/// A head repeats kLaterPush this often while a fragment waits in its PushQueue.
+/// A head repeats kLaterPush or kDeferred this often while a fragment waits in its PushQueue.
 inline constexpr Duration kQueueNoticeInterval = 1s;
+/// The first protocol version with kAnnounceFragment, kDeferred and kSendFragment.
+inline constexpr uint32_t kAnnouncementVersion = 5;
 
 /// Every operation first applies the request's `commit`, if the worker has a session record.
 enum class Operation : uint16_t {
@@ -49,12 +52,14 @@ enum class Operation : uint16_t {
   kCreateTable = 13,         // Body: TableRecord. It also replaces a definition that it supersedes.
   kAdvanceTime = 14,         // Body: TimeEntry (wire/time_entry.h). Only the head creates it.
   kAdvanceWriteTime = 15,    // No body. See TableSet::advance_write_time().
+  kAnnounceFragment = 16,    // The header of a kStage, for its PushQueue. Body: that frame's size, a uint64_t.
 };
 
 /// Whether a range answers the request for any arc within its own, and only for that arc. A merged range would
 /// otherwise take the requests for its parts for repeats of each other, or report its content once for each.
 constexpr bool may_address_part_of_range(Operation operation) {
-  return operation == Operation::kStage || operation == Operation::kListRows || operation == Operation::kListSessions;
+  return operation == Operation::kStage || operation == Operation::kAnnounceFragment ||
+         operation == Operation::kListRows || operation == Operation::kListSessions;
 }
 
 /// A member that receives a request from its client, relays it upstream to the head, and answers it in place of the
@@ -143,9 +148,19 @@ struct RequestHeader {
 };
 static_assert(sizeof(RequestHeader) == 128 && std::has_unique_object_representations_v<RequestHeader>);
 
+inline bool is_announcement(const Buffer& request) {
+  return get_header<RequestHeader>(request).operation == Operation::kAnnounceFragment;
+}
+
+/// Returns the size of `fragment`, or of the fragment that it announces. That of a malformed announcement is 0.
+inline size_t get_fragment_bytes(const Buffer& fragment) {
+  return is_announcement(fragment) ? decode_value<uint64_t>(get_body<RequestHeader>(fragment)).value_or(0)
+                                   : fragment.size();
+}
+
 /// Whether `fragment` may belong to a push that takes a large part of a server's memory.
 inline bool is_large_fragment(const Buffer& fragment) {
-  return fragment.size() > 64 * kKiB || get_header<RequestHeader>(fragment).is_extra_fragment();
+  return get_fragment_bytes(fragment) > 64 * kKiB || get_header<RequestHeader>(fragment).is_extra_fragment();
 }
 
 /// Each class has its own part of a range's memory, so that none starves another.
@@ -189,6 +204,8 @@ enum class ReplyCode : uint16_t {
   kLaterPush = 11,   // The request waits, and its answer follows. Body: the latest start time of a push, a Duration.
   kProbeOwner = 12,  // From a head to the client's gateway, which does not pass it on. See OwnerProber. Body: WorkerId.
   kAlteredTable = 13,  // The fragment has gradients for an earlier definition. Body: the current TableRecord.
+  kDeferred = 14,      // The head has no space for the fragment, and keeps its header. kSendFragment follows.
+  kSendFragment = 15,  // The head has reserved space for the announced or deferred fragment. Send it at once.
 };
 
 struct ReplyHeader {

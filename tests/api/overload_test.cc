@@ -141,6 +141,35 @@ TEST_F(OverloadTest, ClientsThatNeverReadShareOneReplyBacklog) {
   EXPECT_LT(measure_peak_growth_bytes(pull_200_gib), 768 * kMiB);
 }
 
+TEST_F(OverloadTest, ManyUnreadRepliesStayBelowTheCeilingAndBlockNoReader) {
+  const auto pull_4_gib = [&] {
+    for (uint64_t client = 1000; client < 1300; ++client) {
+      connect_member(2, ClientId{client});
+      RawConnection& head = connect_member(0, ClientId{client});
+      for (int count = 0; count < 4; ++count)
+        head.send_bytes(build_wide_request(Operation::kPull, ClientId{client}, 15));
+      wait_for_replies(head);
+    }
+  };
+  EXPECT_LT(measure_peak_growth_bytes(pull_4_gib), 2 * kMemoryLimitBytes);
+  const Table table = create_table("-wide", kMaxDim);
+  EXPECT_THAT(pull_rows(client_, table, make_ids(64)), testing::Each(0));
+}
+
+TEST_F(OverloadTest, ManyPartialRequestsStayBelowTheCeilingAndBlockNoWriter) {
+  const auto send_900_mib = [&] {
+    for (uint64_t client = 2000; client < 2300; ++client) {
+      const Buffer request = build_wide_request(Operation::kStage, ClientId{client}, 15);
+      connect_member(0, ClientId{client}).send_bytes(request.slice(0, 3 * kMiB));
+    }
+  };
+  EXPECT_LT(measure_peak_growth_bytes(send_900_mib), kMemoryLimitBytes);
+  const Table table = create_table("-wide", kMaxDim);
+  const std::vector<uint64_t> ids = make_ids(64);
+  client_.push({{table, ids, std::vector<float>(ids.size() * kMaxDim, -1)}});
+  EXPECT_THAT(pull_rows(client_, table, ids), testing::Each(1));
+}
+
 TEST_F(OverloadTest, FusedReadsOfAClientWithABacklogAreAnsweredWithRetry) {
   constexpr size_t kRequestCount = 256;
   RequestHeader session = make_header(Operation::kFence, ClientId{1});
@@ -190,7 +219,8 @@ TEST_F(OverloadTest, AHeadWhoseSuccessorsHaveStoppedAnswersRetry) {
       header.request_id = header.fragment_index = index;
       head.send_bytes(fragment);
     }
-    for (int index = 0; index < 2048; ++index) ASSERT_EQ(head.receive_reply_code(), ReplyCode::kRetry);
+    for (int index = 0; index < 2048; ++index)
+      ASSERT_THAT(head.receive_reply_code(), testing::AnyOf(ReplyCode::kRetry, ReplyCode::kSendFragment));
   };
   EXPECT_LT(measure_peak_growth_bytes(push_2_gib), 512 * kMiB);
   for (const size_t position : {1, 2}) cluster_->resume_node(get_member(position).name);

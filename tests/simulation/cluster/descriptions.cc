@@ -17,9 +17,10 @@ BOOST_DESCRIBE_ENUM(FrameType, kClientHello, kConnectionError, kMapNotice, kMapR
                     kOpenSessionRequest, kOpenSessionResponse, kTableRequest, kTableResponse, kRegistryRequest,
                     kRegistryUpdate, kCachedRequest, kCachedEntry)
 BOOST_DESCRIBE_ENUM(Operation, kStage, kPull, kCommit, kFence, kResolve, kCloseSession, kBarrier, kCreateTable,
-                    kDropTable, kDigest)
+                    kDropTable, kDigest, kAnnounceFragment)
 BOOST_DESCRIBE_ENUM(ReplyCode, kOk, kRetry, kWrongRoute, kStaleBallot, kSuperseded, kNoSession, kUnknownTable,
-                    kDroppedTable, kInvalidRequest, kMemoryLimit, kApplying, kLaterPush, kProbeOwner, kAlteredTable)
+                    kDroppedTable, kInvalidRequest, kMemoryLimit, kApplying, kLaterPush, kProbeOwner, kAlteredTable,
+                    kDeferred, kSendFragment)
 
 namespace simulation {
 namespace {

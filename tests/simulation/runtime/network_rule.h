@@ -16,6 +16,8 @@ struct Host {
   std::string address;
   VirtualProcess* process = nullptr;  // Null: connection attempts are refused.
   bool is_powered = true;             // False: packets to it are dropped.
+  /// Limits what the host receives, and its connections share that equally, as under TCP. 0 is no limit.
+  double ingress_bytes_per_s = 0;
 };
 
 using Hosts = std::vector<const Host*>;

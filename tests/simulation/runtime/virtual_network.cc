@@ -71,7 +71,10 @@ void VirtualNetwork::remove_rule(RuleId rule) {
 void VirtualNetwork::remove_all_rules() {
   rules_.clear();
   for (Socket& socket : sockets_) {
-    for (Packet& packet : socket.incoming_packets) packet.arrival_time = scheduler_.get_time();
+    for (Packet& packet : socket.incoming_packets) {
+      packet.arrival_time = scheduler_.get_time();
+      packet.unreceived_bytes = 0;
+    }
   }
   wake_processes();
 }
@@ -149,7 +152,7 @@ std::optional<TimePoint> VirtualNetwork::deliver_packets(ConnectionId connection
   while (!socket.incoming_packets.empty()) {
     Packet& next = socket.incoming_packets.front();
     if (next.arrival_time > scheduler_.get_time()) return next.arrival_time;
-    if (is_held(connection, next)) return TimePoint::max();
+    if (next.unreceived_bytes > 0 || is_held(connection, next)) return TimePoint::max();
     const Packet packet = std::move(next);
     socket.incoming_packets.pop_front();
     dispatch_packet(connection, packet);
@@ -246,7 +249,35 @@ void VirtualNetwork::enqueue_packet(ConnectionId receiver, Packet packet) {
   packet.arrival_time = scheduler_.get_time() + draw_latency() + draw_rule_delay(receiver, packet.frame);
   if (!std::exchange(socket.is_polled, true)) socket.loop->poll_connection(receiver);
   socket.loop->request_iteration(packet.arrival_time);
+  if (socket.host->ingress_bytes_per_s > 0 && !packet.frame.empty()) {
+    packet.unreceived_bytes = packet.frame.size();
+    std::deque<ConnectionId>& queue = ingress_queues_[socket.host];
+    if (queue.empty()) scheduler_.schedule_task(0s, [this, host = socket.host] { serve_ingress_queue(*host); });
+    if (!contains_value(queue, receiver)) queue.push_back(receiver);
+  }
   socket.incoming_packets.push_back(std::move(packet));
+}
+
+void VirtualNetwork::serve_ingress_queue(const Host& host) {
+  constexpr size_t kQuantumBytes = 4 * kKiB;
+  std::deque<ConnectionId>& queue = ingress_queues_[&host];
+  const ConnectionId connection = queue.front();
+  Socket& socket = get_socket(connection);
+  size_t byte_count = 0;
+  for (Packet& packet : socket.incoming_packets) {
+    const size_t part_bytes = std::min(packet.unreceived_bytes, kQuantumBytes - byte_count);
+    byte_count += part_bytes;
+    packet.unreceived_bytes -= part_bytes;
+  }
+  if (byte_count > 0) socket.loop->request_iteration(scheduler_.get_time());
+  const auto duration =
+      std::chrono::duration_cast<Duration>(static_cast<double>(byte_count) / host.ingress_bytes_per_s * 1s);
+  scheduler_.schedule_task(duration, [this, &host, &queue, connection] {
+    queue.pop_front();
+    const auto& packets = get_socket(connection).incoming_packets;
+    if (std::ranges::any_of(packets, &Packet::unreceived_bytes)) queue.push_back(connection);
+    if (!queue.empty()) serve_ingress_queue(host);
+  });
 }
 
 void VirtualNetwork::raise_error(ConnectionId connection, CloseReason reason) {

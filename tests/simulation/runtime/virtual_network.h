@@ -80,7 +80,8 @@ class VirtualNetwork {
     CloseReason close_reason = CloseReason::kBroken;
     Buffer frame;
     TimePoint arrival_time;
-    bool is_local = false;  // Raised by the receiver's own kernel, so no rule holds it.
+    bool is_local = false;        // Raised by the receiver's own kernel, so no rule holds it.
+    size_t unreceived_bytes = 0;  // While it is above 0, the packet waits for its host's bandwidth.
   };
 
   struct Socket {
@@ -106,6 +107,8 @@ class VirtualNetwork {
   void attempt_connection(ConnectionId connection, const Endpoint& endpoint);
   void transmit_packet(ConnectionId sender, Packet packet);
   void enqueue_packet(ConnectionId receiver, Packet packet);
+  /// Gives the next of the connections that wait for the bandwidth of `host` its turn.
+  void serve_ingress_queue(const Host& host);
   void raise_error(ConnectionId connection, CloseReason reason);
   void truncate_incoming_packets(ConnectionId receiver);
   void dispatch_packet(ConnectionId connection, const Packet& packet);
@@ -116,7 +119,8 @@ class VirtualNetwork {
   NetworkOptions options_;
   std::map<std::string, Host> hosts_;
   std::map<std::string, std::vector<Host*>> assigned_addresses_;
-  std::deque<Socket> sockets_{2};  // The id 0 means no connection.
+  std::deque<Socket> sockets_{2};                                   // The id 0 means no connection.
+  std::map<const Host*, std::deque<ConnectionId>> ingress_queues_;  // The first connection has the turn.
   std::map<RuleId, NetworkRule> rules_;
   uint64_t next_rule_id_ = 0;
   FrameObserver observer_;

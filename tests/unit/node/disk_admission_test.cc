@@ -129,6 +129,45 @@ TEST_F(DiskAdmissionTest, TheClientOfAWaitingFragmentHearsOfItEverySecond) {
   EXPECT_THAT(take_admitted_workers(), testing::ElementsAre(8));
 }
 
+TEST_F(DiskAdmissionTest, AnAnnouncedFragmentKeepsItsPositionUntilItsReservationExpires) {
+  start_head_with_staged_push();
+  report_limit(16 * kMiB);
+  take_reply_codes();
+  RequestHeader header = make_header(Operation::kAnnounceFragment);
+  header.worker = WorkerId{8};
+  header.sequence = 1;
+  header.set_push_start_time(1s);
+  for (const uint64_t fragment_index : {0, 1}) {
+    header.fragment_index = fragment_index;
+    deliver_frame(client_, encode_frame(header, uint64_t{kMaxRequestBytes}));
+  }
+  EXPECT_THAT(take_reply_codes(), testing::ElementsAre(ReplyCode::kSendFragment, ReplyCode::kSendFragment));
+  send_fragment(9, 2s);
+  EXPECT_THAT(take_admitted_workers(900ms), testing::IsEmpty());
+  transport_.advance_time(200ms);
+  report_limit(12 * kMiB);
+  EXPECT_THAT(take_admitted_workers(), testing::ElementsAre(9));
+}
+
+TEST_F(DiskAdmissionTest, AFullServerRefusesOnlyTablesBeyondThoseOfAUsualModel) {
+  start_head_with_staged_push();
+  memory_.set_limit_bytes(memory_.get_allocated_bytes());
+  take_reply_codes();
+  const auto try_create_table = [&](uint32_t id) {
+    deliver_frame(client_, encode_frame(make_header(Operation::kCreateTable), TableRecord{TableId{id}, {"empty", 1}}));
+    return !take_admitted_workers(0s).empty();
+  };
+  constexpr uint32_t kFirstId = 100;
+  uint32_t table_count = 0;
+  while (table_count < 20'000 && try_create_table(kFirstId + table_count)) ++table_count;
+  EXPECT_GT(table_count, 1000U);
+  EXPECT_THAT(take_reply_codes(), testing::ElementsAre(ReplyCode::kMemoryLimit));
+  EXPECT_GT(memory_.get_overhead_bytes(), table_count * sizeof(StorePartition));
+  EXPECT_TRUE(try_create_table(kFirstId));
+  memory_.set_limit_bytes(kGiB);
+  EXPECT_TRUE(try_create_table(kFirstId + table_count));
+}
+
 using SmallFragmentTest = ScriptedServerTest;
 
 TEST_F(SmallFragmentTest, TheOldestPushOfAClientThatMayStateNoStartTimeNeverWaits) {

@@ -108,6 +108,49 @@ TEST_F(PushPipelineTest, RepeatsNoFragmentThatWaitsAtItsHeadAndOrdersTheNextPush
   EXPECT_TRUE(take_request(kStage).header.get_push_start_time());
 }
 
+/// Returns enough ids of the lower range for a fragment that is worth announcing.
+std::vector<uint64_t> list_lower_ids(TableId table) {
+  std::vector<uint64_t> ids;
+  for (uint64_t id = 0; ids.size() < 300; ++id) {
+    if (get_ring_position(table, id) >> 63 == 0) ids.push_back(id);
+  }
+  return ids;
+}
+
+TEST_F(PushPipelineTest, TheWindowStartsWithOneFragmentAndDoubles) {
+  for (uint64_t step = 1; step <= 15; ++step) push_rows(list_lower_ids(table_.id), step);
+  for (const size_t count : {1, 2, 4, 8}) answer_requests(kStage, count);
+  EXPECT_EQ(take_outcomes(), std::vector(15, StatusCode::kOk));
+}
+
+TEST_F(PushPipelineTest, AfterADeferralSendsPayloadsOnlyOnRequest) {
+  push_rows(list_lower_ids(table_.id), 1);
+  const Request stage = take_request(kStage);
+  send_reply(stage, ReplyCode::kDeferred);
+  transport_.advance_time(kQueueNoticeInterval);
+  expect_no_request();
+  send_reply(stage, ReplyCode::kSendFragment);
+  send_reply(stage, ReplyCode::kSendFragment);
+  answer_requests(kStage, 1);
+
+  push_rows(list_lower_ids(table_.id), 2);
+  const Request announcement = take_request(Operation::kAnnounceFragment);
+  EXPECT_TRUE(announcement.header.get_push_start_time());
+  send_reply(announcement, ReplyCode::kSendFragment);
+  EXPECT_EQ(answer_requests(kStage, 1)[0].header.sequence, 2U);
+  EXPECT_EQ(take_outcomes(), std::vector(2, StatusCode::kOk));
+}
+
+TEST_F(PushPipelineTest, AnnouncesOnlyTheFragmentThatWasRefused) {
+  push_rows(list_lower_ids(table_.id), 1);
+  send_reply(take_request(kStage), ReplyCode::kRetry);
+  transport_.advance_time(10ms);
+  send_reply(take_request(Operation::kAnnounceFragment), ReplyCode::kSendFragment);
+  answer_requests(kStage, 1);
+  push_rows(list_lower_ids(table_.id), 2);
+  answer_requests(kStage, 1);
+}
+
 TEST_F(PushPipelineTest, CommitsSeveralFragmentsByRequestAlthoughASmallPushFollows) {
   push_rows({find_id(0), find_id(1)}, 1, /*fragment_bytes=*/1);
   push_rows({lower_id_}, 2);
