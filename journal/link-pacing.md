@@ -68,3 +68,24 @@ No timeout helps while the server lacks packets, so its clients have to move. Wh
 
 - In a cluster of 128 servers or more, and in any once it has 4,000 clients, connections open with 200 ms. With few clients that decays to 40 ms within about ten round trips. With many it stays.
 - The minimum is never raised above a connection's present margin.
+
+## 8,000 packets a second: missed
+
+With shedding, the first slow server moves its clients within 0.5 s, and p99 in that second is 30 to 42 ms. The limit then moves to its neighbour, which by then has about 1.3 times its share of clients, or 8,200 packets
+without any link. The advice needs a step of 200 ms to reach each client, and the queue's round trip passes 44 ms before that. Each of some 500 stalled connections then sends up to ten copies, and gets as many ACKs.
+The server is evicted after 2.5 s, and that ends it.
+
+| Shortest timeout, ms | Push p99 at 8,000, ms | At 1% loss (0.4.0: 81) |
+|---|---|---|
+| 40 (kept) | 2,376 | 71 |
+| 40, doubling | 2,411 | 67 |
+| 40, with slower or faster shedding | 2,477, 2,487 | |
+| 64 at the workers only | 2,296 | 79 |
+| 100 on links; 40 or 64 at the workers | 2,709, 2,546 | 114 with 64 |
+| 52 | 2,349 | 85 |
+| 64 | **105**, no eviction | 100 |
+| 120 | **90**, no eviction | |
+
+One constant, `kShortRetransmissionTimeout`, thus trades one aim against the other, and 64 ms has no margin. It stays at 40, because the rule was to lose at most 5% under packet loss.
+Not built: starting long and lowering the timeout after a real loss, which costs each client one slow call and cannot be undone; and holding replies in the server while all its links have a queue, which would also
+delay every call on a machine that is merely slow.
