@@ -31,6 +31,7 @@ class Joiner final : public Role {
   void handle_tick() override;
   [[nodiscard]] ReplicaPhase get_phase() const override;
   [[nodiscard]] RangeLog* get_log() const override { return uses_former_member_ ? former_log_.get() : copy_.get(); }
+  [[nodiscard]] bool is_catching_up() const override { return catch_up_ || uses_former_member_; }
   std::unique_ptr<RangeLog> release_log() override;
   std::unique_ptr<RangeLog> release_partial_copy() override;
 

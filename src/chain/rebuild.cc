@@ -46,11 +46,12 @@ void RebuildSource::send_batch(const Status& status, const std::vector<Buffer>& 
 }
 
 RebuildTarget::RebuildTarget(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog>& own_log,
-                             const JoinerLog& joiner_log)
+                             const ReplicaFiles& own_files, const JoinerLog& joiner_log)
     : server_(server),
       config_(config),
       joiner_log_(joiner_log),
-      former_log_(config.rebuild->former_member == server.id ? own_log : loaded_log_) {
+      former_log_(config.rebuild->former_member == server.id ? own_log : loaded_log_),
+      min_own_index_(own_files.durable_index) {
   plan_steps();
   if (phase_ != ReplicaPhase::kCopying) return;
   if (server.directory.has_stopped_without_map(config.rebuild->former_member)) {
@@ -59,7 +60,8 @@ RebuildTarget::RebuildTarget(const ServerContext& server, const RangeConfig& con
   }
   if (!former_log_) {
     loader_.emplace(server.disk, config, config.rebuild->former_member, ReplicaLoader::Mode::kLoad,
-                    std::bind_front(&RebuildTarget::handle_loaded_log, this));
+                    std::bind_front(&RebuildTarget::handle_loaded_log, this),
+                    config.rebuild->former_member == server.id ? own_files.files : std::vector<DataFile>{});
     return;
   }
   if (LogPersistence* persistence = former_log_->get_persistence()) persistence->suspend_writes();
@@ -70,8 +72,8 @@ void RebuildTarget::plan_steps() {
   const Rebuild& rebuild = *config_.rebuild;
   first_epoch_ = config_.find_former_member(rebuild.former_member)->eviction_epoch;
   last_complete_epoch_ = first_epoch_ - 1;
-  // Files may be older than the eviction. Their epoch is known only once they are loaded.
-  Epoch first_epoch = former_log_ ? first_epoch_ : config_.get_first_logged_epoch();
+  // Inherited files may be older than the eviction. Their epoch is known only once they are loaded.
+  Epoch first_epoch = rebuild.former_member == server_.id ? first_epoch_ : config_.get_first_logged_epoch();
   for (const auto& [epoch, joiners, synced_members] : config_.joiner_history) {
     if (epoch < first_epoch) continue;
     for (const ServerId source : rebuild.sources) {
@@ -106,6 +108,14 @@ void RebuildTarget::handle_loaded_log(ReplicaLoader::Result result) {
   }
   record_probe("replica_loaded");
   former_log_ = std::move(result.log);
+  if (config_.rebuild->former_member == server_.id) {
+    record_probe("unloaded_replica_loaded");
+    // A replica that was unloaded lacks no entry that it had applied, unless its files have been damaged since.
+    if (result.position.last_index >= min_own_index_) return start_step();
+    former_log_.reset();
+    phase_ = report_failure(server_, config_, "the files of its former replica have lost entries");
+    return;
+  }
   if (result.position.epoch != kNoEpoch) first_epoch_ = result.position.epoch;
   const ServerInfo& info = server_.map.find_server(server_.id)->info;
   if (!contains_value(info.stopped_predecessors, config_.rebuild->former_member))

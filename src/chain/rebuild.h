@@ -13,6 +13,12 @@
 // acknowledge an entry that their logs lack. The constructors' `config` and `joiner_log` outlive the roles.
 namespace chainps {
 
+/// The files that this process has written of a replica.
+struct ReplicaFiles {
+  std::vector<DataFile> files;
+  LogIndex durable_index{};
+};
+
 /// Serves its joiner logs to the target, one batch per request.
 class RebuildSource final : public Role {
  public:
@@ -40,9 +46,10 @@ class RebuildSource final : public Role {
 /// leaves the replica valid if the rebuild is abandoned.
 class RebuildTarget final : public Role {
  public:
-  /// The replica is `own_log`, unless the rebuild names a crashed server whose files this one has inherited.
+  /// The replica is `own_log` or, if that has been unloaded, in `own_files`, unless the rebuild names a crashed server
+  /// whose files this one has inherited.
   RebuildTarget(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog>& own_log,
-                const JoinerLog& joiner_log);
+                const ReplicaFiles& own_files, const JoinerLog& joiner_log);
 
   void handle_link_open(Link& link) override;
   void handle_link_frame(Link& link, Buffer frame) override;
@@ -83,6 +90,7 @@ class RebuildTarget final : public Role {
   const JoinerLog& joiner_log_;
   std::unique_ptr<RangeLog> loaded_log_;
   std::unique_ptr<RangeLog>& former_log_;
+  LogIndex min_own_index_;       // Of the unloaded replica.
   Epoch first_epoch_{};          // `former_log_` holds every entry that was acknowledged before this epoch.
   Epoch last_complete_epoch_{};  // The latest in which `former_log_` was a member's replica.
   std::optional<ReplicaLoader> loader_;

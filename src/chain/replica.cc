@@ -7,7 +7,6 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "chain/joiner.h"
-#include "chain/rebuild.h"
 #include "range/merge.h"
 
 namespace chainps {
@@ -43,7 +42,7 @@ void Replica::adopt_config(const RangeConfig& config) {
   config_ = config;
 
   // A joiner may be catching up with the replica that it kept as a former member.
-  if (config.find_former_member(server_.id) == nullptr && !config.has_joiner(server_.id)) idle_log_.reset();
+  if (config.find_former_member(server_.id) == nullptr && !config.has_joiner(server_.id)) drop_idle_log();
   joiner_log_.discard_before(config.get_first_logged_epoch());
   if (config.snapshot_epoch == kNoEpoch) synced_snapshot_ = {};
 }
@@ -54,6 +53,7 @@ void Replica::handle_tick() {
   }
   if (early_snapshot_ && role_ && early_snapshot_->has_backpressure()) early_snapshot_->compact_if_due();
   if (role_) role_->handle_tick();
+  unload_former_replica_if_due();
   // Each restart before the end of a repair would add a copy. With disk durability, a promotion needs a durable
   // replica.
   const bool has_durable_replica = server_.is_durable() || synced_snapshot_.epoch != kNoEpoch;
@@ -61,6 +61,40 @@ void Replica::handle_tick() {
       has_durable_replica && server_.stored_map_version == server_.map.version && !is_bug_seeded("keep_old_files")) {
     server_.directory.remove_superseded_files(config_.arc);
   }
+}
+
+void Replica::drop_idle_log() {
+  idle_log_.reset();
+  former_files_ = {};
+}
+
+void Replica::record_former_files() {
+  const auto* writer = idle_log_ ? dynamic_cast<const ReplicaWriter*>(idle_log_->get_persistence()) : nullptr;
+  const std::optional<LogIndex> index = writer != nullptr ? writer->get_durable_index() : std::nullopt;
+  if (server_.is_durable() && index && *index >= idle_log_->get_applied_index())
+    former_files_ = {writer->list_files(), *index};
+}
+
+// Invariant: a former replica never keeps the copies that would end a repair from fitting. With disk durability, a
+// range needs that replica until it has all its members, but its files suffice for a rebuild: a member syncs each entry
+// before the tail acknowledges it. Only a catch-up needs it in memory, and that begins with the server's admission.
+void Replica::unload_former_replica_if_due() {
+  const ClusterMap& map = server_.map;
+  if (!idle_log_ || !server_.is_durable() || !map.is_available(server_.id) || (role_ && role_->is_catching_up()) ||
+      std::ranges::none_of(config_.members, std::bind_front(&ClusterMap::is_available, &map))) {
+    return unload_time_.reset();
+  }
+  const TimePoint now = server_.transport.get_time();
+  if (!unload_time_) unload_time_ = now + server_.limits.copy_memory_timeout / 2;
+  // A rebuild from memory is faster, so the replica stays while a copy of everything would fit.
+  const MemoryUsage usage = server_.memory.get_usage();
+  if (now < *unload_time_ || usage.used_bytes <= usage.get_free_bytes() || is_bug_seeded("former_replica_stays_loaded"))
+    return;
+  record_former_files();
+  if (former_files_.files.empty()) return;
+  record_probe("former_replica_unloaded");
+  write_log("range {}: the former replica is kept on disk only, to leave memory for copies", to_underlying(config_.id));
+  idle_log_.reset();
 }
 
 void Replica::start_replay_log(Epoch first_epoch) {
@@ -214,7 +248,10 @@ void Replica::remove_replaced_snapshots(const DataFile& final_snapshot) {
 
 void Replica::end_role(bool keeps_log) {
   if (head_ != nullptr) std::exchange(head_, nullptr)->refuse_held_requests();
-  if (auto log = role_ && keeps_log ? role_->release_log() : nullptr) idle_log_ = std::move(log);
+  if (auto log = role_ && keeps_log ? role_->release_log() : nullptr) {
+    idle_log_ = std::move(log);
+    former_files_ = {};
+  }
   if (idle_log_ && idle_log_->get_persistence() != nullptr) idle_log_->get_persistence()->set_observer({});
 }
 
@@ -246,7 +283,7 @@ void Replica::start_epoch(const RangeConfig& config) {
     server_.attach_persistence(*idle_log_, config.arc);
     start_replay_log(config_.epoch + 1);
   } else if (former_member == nullptr) {
-    idle_log_.reset();
+    drop_idle_log();
   }
   config_ = config;
   if (idle_log_ && !is_replay_log_useful(*idle_log_)) idle_log_->set_replay_log(nullptr);
@@ -274,8 +311,10 @@ std::unique_ptr<Role> Replica::create_role(std::unique_ptr<RangeLog> partial_cop
   }
   // A server that an operator has removed may be alive, but the map no longer lists it as a former member.
   if (!config_.rebuild || server_.map.is_removed(server_.id)) return nullptr;
-  if (config_.rebuild->target == server_.id)
-    return std::make_unique<RebuildTarget>(server_, config_, idle_log_, joiner_log_);
+  if (config_.rebuild->target == server_.id) {
+    record_former_files();  // The rebuild suspends the writes, and may be abandoned.
+    return std::make_unique<RebuildTarget>(server_, config_, idle_log_, former_files_, joiner_log_);
+  }
   if (!contains_value(config_.rebuild->sources, server_.id)) return nullptr;
   return std::make_unique<RebuildSource>(server_, config_, joiner_log_);
 }

@@ -5,6 +5,7 @@
 
 #include "chain/joiner_log.h"
 #include "chain/member.h"
+#include "chain/rebuild.h"
 #include "chain/role.h"
 #include "chain/synced_epoch_writer.h"
 
@@ -76,6 +77,10 @@ class Replica {
   [[nodiscard]] bool may_write_early_snapshot(const RangeConfig& config) const;
   std::unique_ptr<ReplicaWriter> release_early_snapshot();
   void start_epoch(const RangeConfig& config);
+  /// Updates `former_files_` if the files of `idle_log_` have all that it has applied.
+  void record_former_files();
+  void unload_former_replica_if_due();
+  void drop_idle_log();
   void start_replay_log(Epoch first_epoch);
   [[nodiscard]] bool is_replay_log_useful(const RangeLog& log) const;
   std::unique_ptr<Role> create_role(std::unique_ptr<RangeLog> partial_copy);
@@ -83,6 +88,10 @@ class Replica {
   const ServerContext& server_;
   RangeConfig config_;
   std::unique_ptr<RangeLog> idle_log_;  // A complete replica that no role is using.
+  /// With durability = "disk", the files of the replica that this server had as a member, once `idle_log_` has been
+  /// unloaded or a rebuild has changed it.
+  ReplicaFiles former_files_;
+  std::optional<TimePoint> unload_time_;
   JoinerLog joiner_log_{server_};
   SyncedSnapshot synced_snapshot_;
   std::unique_ptr<Role> role_;

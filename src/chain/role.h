@@ -24,6 +24,8 @@ class Role : public LinkObserver {
   [[nodiscard]] virtual ServerId find_awaited_removal() const { return {}; }
   /// The replica that the role serves or builds, if it has one yet.
   [[nodiscard]] virtual RangeLog* get_log() const = 0;
+  /// Whether the role is bringing the server's replica as a former member up to date.
+  [[nodiscard]] virtual bool is_catching_up() const { return false; }
   /// Ends the role and returns its replica, or null if that is incomplete.
   virtual std::unique_ptr<RangeLog> release_log() = 0;
   /// Ends a joiner's role, and returns the copy that its next epoch can continue, or null.

@@ -1,5 +1,7 @@
 #include "disk/replica_loader.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/error.h"
 #include "base/test_hooks.h"
@@ -7,10 +9,25 @@
 #include "range/stream_messages.h"
 
 namespace chainps {
+namespace {
+
+DataFileName get_file_name(const DataFile& file) {
+  const auto name = DataFileName::parse_text(std::string_view(*file).substr(file->rfind('/') + 1));
+  CHAINPS_CHECK(name.has_value());
+  return name.value_or(DataFileName{});
+}
+
+}  // namespace
 
 ReplicaLoader::ReplicaLoader(const DiskContext& disk, const RangeConfig& config, ServerId writer, Mode mode,
-                             Callback callback)
-    : disk_(disk), config_(config), writer_(writer), mode_(mode), callback_(std::move(callback)) {
+                             Callback callback, std::vector<DataFile> own_files)
+    : disk_(disk),
+      config_(config),
+      writer_(writer),
+      mode_(mode),
+      callback_(std::move(callback)),
+      own_files_(std::move(own_files)) {
+  std::ranges::sort(own_files_, {}, get_file_name);
   select_files(std::nullopt);
   open_previous_snapshot();
 }
@@ -24,6 +41,9 @@ void ReplicaLoader::select_files(std::optional<size_t> part_index) {
   part_index_ = part_index;
   arc_ = range.arc;
   files_ = disk_.directory.list_replica_files(range, writer_);
+  for (const DataFile& file : own_files_) {
+    if (const DataFileName name = get_file_name(file); name.arc.contains(arc_)) files_.push_back({name});
+  }
   // The file of a range that was split and merged again has the same arc, but lacks all entries of the parts.
   std::erase_if(files_, [&](const InheritedFile& file) {
     return file.name.map_version < range.merge_version ||

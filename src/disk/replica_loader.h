@@ -10,9 +10,8 @@
 
 namespace chainps {
 
-/// Reads the replica that the ReplicaWriter of an earlier process left in the data directory: the newest complete
-/// snapshot, then its continuations. For a merged range without a snapshot, it reads the parts in that way, and merges
-/// them.
+/// Reads the replica that a ReplicaWriter left in the data directory: the newest complete snapshot, then its
+/// continuations. For a merged range without a snapshot, it reads the parts in that way, and merges them.
 class ReplicaLoader {
  public:
   enum class Mode : uint8_t {
@@ -29,8 +28,10 @@ class ReplicaLoader {
 
   using Callback = std::function<void(Result)>;
 
-  /// `callback` is called once, perhaps from this constructor.
-  ReplicaLoader(const DiskContext& disk, const RangeConfig& config, ServerId writer, Mode mode, Callback callback);
+  /// `callback` is called once, perhaps from this constructor. `writer` is an earlier process, or else this one, whose
+  /// replica is in `own_files`.
+  ReplicaLoader(const DiskContext& disk, const RangeConfig& config, ServerId writer, Mode mode, Callback callback,
+                std::vector<DataFile> own_files = {});
 
  private:
   /// Lists the files of the range, or of one of its merged parts.
@@ -52,6 +53,7 @@ class ReplicaLoader {
   ServerId writer_;
   Mode mode_;
   Callback callback_;
+  std::vector<DataFile> own_files_;
   std::vector<InheritedFile> files_;
   size_t file_index_ = 0;
   std::optional<LogReader> reader_;

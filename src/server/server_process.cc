@@ -23,7 +23,6 @@
 #include "server/background_save.h"
 #include "server/capacity.h"
 #include "server/data_directory_lock.h"
-#include "server/former_replicas.h"
 #include "server/page_pool.h"
 #include "server/readiness.h"
 #include "server/server_metrics.h"
@@ -249,7 +248,7 @@ class ServerProcess::State {
   }
 
   std::optional<ServerOptions> get_successor_options() {
-    if (!is_replaced_) return needs_restart_ ? std::optional(successor_options_) : std::nullopt;
+    if (!is_replaced_) return std::nullopt;
     ClusterMap map;  // A thread that has adopted no map may adopt that of the new cluster at any time.
     for (ServerThread& thread : threads_) {
       thread.run_task([&] {
@@ -275,20 +274,11 @@ class ServerProcess::State {
  private:
   void update_capacity() {
     DiskDemand total;
-    FormerReplicas former_replicas;
     for (ServerThread& thread : threads_) {
-      thread.run_task([&] {
-        former_replicas.add_thread(thread.node, id_);
-        total.add_thread(measure_disk_demand(thread.node, info_));
-      });
+      thread.run_task([&] { total.add_thread(measure_disk_demand(thread.node, info_)); });
     }
     const uint64_t missing_bytes = capacity_->update_limits(total);
     threads_.front().run_task([&] { threads_.front().node.set_missing_save_bytes(missing_bytes); });
-    // The managers may need a moment to let a server that has just returned catch up.
-    constexpr int kMinBlockedPollCount = 3;
-    blocked_poll_count_ = former_replicas.needs_restart(memory_.get_usage()) ? blocked_poll_count_ + 1 : 0;
-    if (blocked_poll_count_ >= kMinBlockedPollCount && !needs_restart_.exchange(true))
-      write_warning("the former replicas leave no memory for their new copies");
     if (background_save_ && !capacity_->is_saving())
       background_save_->update_snapshots(*directory_->get_directory(), total.server_count);
   }
@@ -348,8 +338,6 @@ class ServerProcess::State {
   ServerInfo info_;
   ServerOptions successor_options_;  // With the ports that this one has bound.
   std::atomic<bool> is_replaced_ = false;
-  std::atomic<bool> needs_restart_ = false;  // See FormerReplicas.
-  int blocked_poll_count_ = 0;               // Only for `capacity_thread_`.
   uint32_t early_save_rank_ = 0;
   std::optional<ShareWorker> share_worker_;
   PagePool memory_;

@@ -58,8 +58,7 @@ class ServerProcess {
   [[nodiscard]] bool advance_early_save();
   /// Call it after the stop. Returns kDataLoss if another program has deleted files of the save since.
   [[nodiscard]] Status check_files() const;
-  /// Once a restore has replaced the server's cluster, or its former replicas must leave its memory, returns the
-  /// options of the ServerProcess that is to succeed it.
+  /// Once a restore has replaced the server's cluster, returns the options of the ServerProcess that is to succeed it.
   [[nodiscard]] std::optional<ServerOptions> get_successor_options() const;
   /// The first call ends the server's part in every range. Repeat it until the server has stopped.
   StopProgress advance_stop();
