@@ -7,7 +7,7 @@
 | All replicas at once, one marker | 133 MB/s, 1.7 GB/s | What failed. |
 | One copy first, a marker per range | 44 MB/s, 560 MB/s | Needs a new kind of file and new states in the map, since "stopped" is a state of a server. |
 | One copy first, one marker that is replaced | The same | Chosen. No format changes, and a missing snapshot is a case that rebuilds had already. |
-| A save that always runs in the background | 256 MiB at the stop, at any size | Not built. It writes 77 to 154 MB/s per server throughout training. |
+| A save that always runs in the background | 256 MiB at the stop, at any size | It writes 77 to 154 MB/s per server throughout training, so it was [built later](background-save.md) only for what does not fit. |
 
 **The order.** `compute_snapshot_rank` gives rank 0 to the head of the *planned* chain. The current head would be wrong: servers that stop together leave their chains one after another,
 and the last would head everything. Without the planned head, the range id picks one of the members, so a pair divides such ranges. The tiers are
@@ -27,4 +27,4 @@ timing made seed 1 of `MemoryLimit.ARestartedServerRelievesASpareThatIsTooSmall`
 
 **Measured.** Three servers of 4.1 GB, with writes limited to 125 MB/s and SIGKILL after 30 s: each had listed 42 or 43 of its 64 snapshots, and every row returned.
 
-**What remains.** 50 GB per server at 125 MB/s need 133 s for one copy. The default grace period of the Helm chart and the systemd unit covers that, and 30 s do not.
+**Later.** The modulo gave way to a hash after all, because it [lost ranges](bugs/staggered-stop-lost-ranges.md). A grace period that is too short for one copy has a [background save](background-save.md).

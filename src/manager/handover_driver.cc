@@ -6,6 +6,7 @@
 #include "checkpoint_tools/file_client.h"
 #include "os/location.h"
 #include "os/polling.h"
+#include "wire/codec.h"
 
 namespace chainps {
 namespace {
