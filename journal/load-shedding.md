@@ -18,7 +18,7 @@ So shedding can make such a cluster 1.6 times as fast. At 75% of the capacity, t
 
 A thread sends a `GatewayAdvice` to a share of its clients, which then plan their range groups without that server. `LoadShedder` sets the share.
 
-| Question | Chosen | Rejected, by reasoning unless a figure is given |
+| Question | Chosen | Rejected. Only the prototype's figures and the trace are measurements |
 |---|---|---|
 | Who notices? | The server, which compares itself with its chain neighbours | The client: the groups of four neighbours pass through the slow server too, so five gateways look alike, and one call per 200 ms is too few samples |
 | Which new route? | The group is divided in two, and four neighbours share the parts. That adds 41% to the gateway work of the busiest, and one message to a third of the clients | Shifting all groups along the ring keeps them whole, but adds 50% at two thirds of all servers. Random ties added 57% at the two nearest, which a trace showed saturated before the slow server |
@@ -30,7 +30,7 @@ A thread sends a `GatewayAdvice` to a share of its clients, which then plan thei
 
 ## Results
 
-One binary with shedding off and on, so both have [paced links](link-pacing.md). Three alternating runs with different seeds, on an idle 32-core virtual machine, none with a violation:
+One binary with shedding off and on, so both have [paced links](link-pacing.md). Three alternating runs with different seeds, on an idle 32-core virtual machine:
 
 | `moving_slow_server.py` | Off | On |
 |---|---|---|
@@ -40,6 +40,7 @@ One binary with shedding off and on, so both have [paced links](link-pacing.md).
 | Hot rows, saturated, three placements, steps/s | 11,781, 11,709, 12,042 | 13,639, 15,531, 13,995 |
 | Two of six servers crash below 80% of the capacity: catch-up, s | 2.2, 1.1, 2.0 | 1.7, 1.4, 1.6 |
 
+The crash runs had no violation. That figure was cut from the output of the others, but was 0 in all the runs below.
 The runs of 4 s include a cold start and understate the capacity, so the third row's load was below 75%. The hot rows are one wide row and three tiny tables that every step of 300 workers uses, on 8 servers with `coalesce = false`.
 
 Single runs beside compilations:

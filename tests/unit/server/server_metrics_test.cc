@@ -26,5 +26,13 @@ TEST_F(ServerMetricsTest, ThousandsOfTablesAreSampledInSeveralSteps) {
   EXPECT_EQ(sample.tables.at(kTable).row_count, kRangeCount);
 }
 
+TEST_F(ServerMetricsTest, ShowsTheShareOfShedClients) {
+  start_server(1);
+  ServerThreadSample sample = start_thread_sample(*node_);
+  sample.heartbeat.load.shed_percent = 25;
+  EXPECT_THAT(format_server_metrics({sample}, 0),
+              testing::HasSubstr("chainps_server_shed_clients_ratio{thread=\"0\"} 0.25\n"));
+}
+
 }  // namespace
 }  // namespace chainps
