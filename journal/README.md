@@ -38,6 +38,7 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [The time of a silent failover](failover-timeline.md)
 - [Failover under packet loss](packet-loss.md)
 - [Replacing a slow server](slow-servers.md)
+- [A slow server passes its clients to its neighbours](load-shedding.md)
 - [Catching up after a fault](catch-up.md)
 - [Names, stalled connections and the log](connections.md)
 
@@ -59,6 +60,7 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [Syncs in rounds](sync-rounds.md)
 - [Orderly stops](orderly-stop.md)
 - [Saves that SIGKILL interrupts](partial-saves.md)
+- [A save that runs ahead of the signal](background-save.md)
 - [One deadline for the drain of a stop](stop-deadline.md)
 - [One capacity: a server holds only what it can save](one-capacity.md)
 - [A push limit that can fall to 0](push-limit-without-a-floor.md)
@@ -83,6 +85,7 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [The baseline](baseline.md)
 - [The event loop and its connections](event-loop.md)
 - [The cost of a message](transport-cost.md)
+- [Fewer packets per server](link-pacing.md)
 - [TLS records without libssl](tls-record-layer.md)
 - [Fewer bytes, fewer copies and encryption](wire-trade-offs.md)
 - [The size of a request](request-size.md)
@@ -121,6 +124,7 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [Lookups on a GPU, and TorchRec](gpu-trainers.md)
 - [Stateful loaders](stateful-loaders.md)
 - [Which mistakes a job can detect](undetected-mistakes.md)
+- [A backup for values that a batch swaps out](swap-backup.md)
 - [The shard queue](shard-queue.md)
 - [AveragedDense](averaged-dense.md)
 
