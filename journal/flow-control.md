@@ -27,7 +27,7 @@ All but the chosen ones were rejected by reasoning, and not built.
 | One queue for all fragments | Small steps would wait behind a push of 2 GiB. |
 | A start time on every fragment | It occupies the field that the relay cache uses, and such a fragment cannot deliver a commit. Clients state one only for 2 s after a notice or a large push. |
 | The head's arrival time as the order | Heads would disagree by the jitter of a burst, and every disagreement costs an abort. |
-| Ask for space before sending | It would save the first transmission of a discarded fragment, but needs a new operation. It is the next step if thousands of workers overflow the queues. |
+| Ask for space before sending | It would save the first transmission of a discarded fragment, but needs a new operation. It was [added later](fragment-announcements.md). |
 | A new reply code for the notice | A client of 0.4 would close the connection. It ignores `kLaterPush`. |
 | Spill a push that cannot fit | Staged fragments are replicated state, which copies, splits and checkpoints read. Such a push is refused. |
 
@@ -61,7 +61,7 @@ Six servers with 64 ranges on links of 1 Gbit/s, which carry 73 pushes of 3.4 MB
 | 320 | 16 | 95% | | 43 | 1,783 |
 | 320 | 16 | 80% | A power loss | 0.2 | 1,817 |
 
-The memory stays bounded and no live server is evicted, but the rates miss the aim of 80%, and pending steps still cost a sixth. In a longer run, the stall after the power loss lasted about 25 s, and 30 to 45 pushes a second followed. It is undiagnosed.
+The memory stays bounded and no live server is evicted, but the rates miss the aim of 80%, and pending steps still cost a sixth. In a longer run, the stall after the power loss lasted about 25 s, and 30 to 45 pushes a second followed. [Announcements](fragment-announcements.md) have since removed it.
 
 The cost, in three alternating runs on an idle machine with 32 cores. The standard workload ran for 24 s with a crash after 10 s, and had no violation. The build also has other fixes of the same day, but not the lower limits of pipelined pushes.
 
@@ -75,10 +75,10 @@ The cost, in three alternating runs on an idle machine with 32 cores. The standa
 | Eight large trainers | 4.16, 4.22, 4.17 | 3.76, 3.86, 4.18 |
 | CPU seconds that the host withheld | 1.5, 25.6, 0.3 | 1.5, 3.4, 1.4 |
 
-Eight large trainers were 8 to 10% slower in two of the runs, and the cause is unknown. The standard workload's CPU time is 4 to 9% above the two undisturbed runs of 0.4.0.
+Eight large trainers were 8 to 10% slower in two of the runs, which later runs did not confirm. Four alternating pairs with Python trainers had 2.86, 2.91, 2.90 and 2.72 million rows a second for 0.4.0,
+and 2.91, 2.78, 2.80 and 2.85 with the flow control. The servers' threads are saturated in both, and no function of the flow control is among the first 24 of the profile. The standard workload's CPU time is 4 to 9% above the two undisturbed runs of 0.4.0.
 
 ## Not done
 
 - No run had rows above 95% of the limit, 8 GiB, two crashes, a checkpoint, or a kernel that kills for memory.
-- Checkpoint buffers and empty tables are covered only by a fixed eighth of the headroom, and gaps below a page not at all.
-- Each connection can hold one incomplete request and one reply beyond the account.
+- Checkpoint buffers are covered only by a fixed eighth of the headroom. Gaps, empty tables and connections were [added later](bugs/memory-outside-the-account.md).

@@ -14,4 +14,4 @@
 
 **Tests.** `SaturatedLinks.PipeliningWorkersUseTheCapacityBeforeAndAfterAPowerLoss`, for which the simulator got a limit on a host's bandwidth, and four tests in `PushPipelineTest` and `DiskAdmissionTest`.
 
-**Cost.** One more round trip per fragment while a queue is full, and three more in a session's first large push.
+**Cost.** One more round trip per fragment while a queue is full, and up to three more in a session's first large push.

@@ -229,8 +229,12 @@ void PushPipeline::send_push(Push& push) {
 void PushPipeline::assign_start_time(Push& push) {
   if (atomicity_ != Atomicity::kPush) return;
   if (std::ranges::any_of(push.fragments, is_large_fragment)) router_.record_queued_fragment();
-  if (!router_.are_fragments_queued()) return;
-  // Even if the clock steps back, no push precedes one whose commit it needs.
+  // Invariant: no push precedes one whose commit it needs, even if the clock steps back. It would keep its turn until a
+  // timeout. A push without a start time precedes all others, so it follows no pending push that has one.
+  const bool follows_start_time = !is_bug_seeded("start_times_end_in_a_pipeline") &&
+                                  std::ranges::any_of(pushes_ | std::views::take(sent_count_),
+                                                      [](const Push& other) { return other.start_time.has_value(); });
+  if (!router_.are_fragments_queued() && !follows_start_time) return;
   push.start_time = last_start_time_ = std::max(last_start_time_, router_.get_push_time());
 }
 

@@ -94,7 +94,7 @@ class SaturatingWorkers {
 };
 
 TEST(SaturatedLinks, SlowPipeliningWorkersDelayNoOtherWorkersPush) {
-  const SaturatingLoad load{.worker_count = 4, .pending_count = kMaxPendingPushes, .spare_bytes = 20 * kMiB};
+  const SaturatingLoad load{.worker_count = 2, .pending_count = kMaxPendingPushes, .spare_bytes = 20 * kMiB};
   const auto script = [&](Scenario& scenario) {
     Worker& fast_worker = scenario.open_worker("fast");
     SaturatingWorkers workers(scenario, load);

@@ -108,6 +108,26 @@ TEST_F(PushPipelineTest, RepeatsNoFragmentThatWaitsAtItsHeadAndOrdersTheNextPush
   EXPECT_TRUE(take_request(kStage).header.get_push_start_time());
 }
 
+TEST_F(PushPipelineTest, APushHasAStartTimeWhileAnEarlierOneWithOneIsPending) {
+  push_rows({lower_id_}, 1);
+  const Request stage = take_request(kStage);
+  send_reply(stage, ReplyCode::kLaterPush, Duration{});
+  send_reply(stage);
+  transport_.advance_time(2 * kQueueNoticeInterval - 10ms);
+  transport_.take_frames(FrameType::kRequest);
+  push_rows({lower_id_}, 2);
+  transport_.advance_time(20ms);
+  push_rows({lower_id_}, 3);
+  for (const auto& sent : transport_.take_frames(FrameType::kRequest)) {
+    const Request request{sent, get_header<RequestHeader>(sent.frame)};
+    EXPECT_EQ(request.header.get_push_start_time().has_value(), request.header.operation == kStage);
+    send_reply(request);
+  }
+  EXPECT_EQ(take_outcomes(), std::vector(3, StatusCode::kOk));
+  push_rows({lower_id_}, 4);
+  EXPECT_FALSE(take_request(kStage).header.get_push_start_time());
+}
+
 /// Returns enough ids of the lower range for a fragment that is worth announcing.
 std::vector<uint64_t> list_lower_ids(TableId table) {
   std::vector<uint64_t> ids;
