@@ -129,6 +129,15 @@ size_t count_equally_slow_servers(const SpeedSurvey& survey, const std::map<Serv
                                [&](ServerId other) { return 2 * get_lag_ms(other) >= get_lag_ms(server); });
 }
 
+/// Whether requests wait in the logs of the ranges of `server`. The throughput also falls when the workers stop.
+bool has_pending_requests(const ClusterMap& map, const ServerViews& servers, ServerId server) {
+  return std::ranges::any_of(map.ranges, [&](const RangeConfig& range) {
+    const ReplicaReport* head =
+        range.has_member(server) ? servers.at(range.members.front()).find_report(range) : nullptr;
+    return head != nullptr && head->last_index > head->applied_index + 1;  // One may be a time entry.
+  });
+}
+
 Duration choose_slow_server_timeout(const ServerSpeed& speed, bool is_urgent) {
   if (!is_urgent && !is_bug_seeded("slowness_is_always_urgent")) return kSlowServerTimeout;
   const bool is_severe = speed.lag_ms >= kSevereLagMs && !is_bug_seeded("severe_lag_is_ignored");
@@ -178,8 +187,9 @@ void SlowServerDetector::handle_tick(TimePoint now, Duration interval) {
       const bool has_collapsed = has_throughput_below(kCollapsedThroughputShare, record);
       const bool is_faulty = speed.own_lag_ms > 0 && !is_saturated(speed, has_collapsed);
       if (has_spare || (is_faulty && slow_count == 1 && can_redistribute(id))) {
-        const bool is_urgent =
-            has_spare && (slowness->second.is_packet_loss || has_throughput_below(kUrgentThroughputShare, record));
+        const bool limits_throughput =
+            has_throughput_below(kUrgentThroughputShare, record) && has_pending_requests(map_, servers_, id);
+        const bool is_urgent = has_spare && (slowness->second.is_packet_loss || limits_throughput);
         record.slow_time = std::min(record.slow_time + interval, kSlowServerTimeout);
         record.is_due = record.slow_time >= choose_slow_server_timeout(speed, is_urgent);
         record.reason = fmt::format("{}{}", kSlowReasonPrefix, slowness->second.cause);

@@ -55,6 +55,9 @@ class SlowServerDetectorTest : public testing::Test {
     const Condition& own = server == kSuspect || server == second_suspect_ ? suspect_ : others_;
     thread.receive_time = now_;
     thread.heartbeat.load = own.load;
+    thread.heartbeat.replicas.clear();
+    for (const RangeConfig& range : map_.ranges)
+      thread.heartbeat.replicas.push_back({.range = range.id, .last_index = LogIndex{pending_entry_count_}});
     thread.heartbeat.links.clear();
     for (const uint64_t offset : {uint64_t{0}, kServerCount - 2}) {
       const ServerId peer{(number + offset) % kServerCount + 1};
@@ -107,6 +110,7 @@ class SlowServerDetectorTest : public testing::Test {
   Condition others_;
   ServerId fast_peer_{};  // Its link to the suspect is like the others.
   ServerId second_suspect_{};
+  uint64_t pending_entry_count_ = 10;  // In each range.
 };
 
 TEST_F(SlowServerDetectorTest, EvictsOnlyForPersistentDelay) {
@@ -132,6 +136,13 @@ TEST_F(SlowServerDetectorTest, EvictsSoonerIfTheThroughputFalls) {
   set_bytes_per_second(30 * kMiB);
   EXPECT_EQ(run_for(1950ms), "");
   EXPECT_NE(run_for(50ms), "");
+}
+
+TEST_F(SlowServerDetectorTest, EvictsNoSoonerIfTheWorkersHaveStopped) {
+  suspect_ = {.delay = 60ms, .lag = 60ms};
+  set_bytes_per_second(kKiB);
+  pending_entry_count_ = 1;
+  EXPECT_EQ(run_for(11s), "");
 }
 
 TEST_F(SlowServerDetectorTest, ComparesTheThroughputWithThatJustBeforeTheFault) {
