@@ -1,5 +1,7 @@
 # Replacing a slow server
 
+[Later rules](eviction-rules.md) have changed the timeouts, and replaced the rule for 200 ms of lag.
+
 ## Problem
 
 Every push touches every range, so a server with 60 ms of delay, 1% packet loss or too little CPU time delays all workers. The managers
