@@ -1,5 +1,6 @@
 // Readers that share an arena receive the input at different read sizes. Each must return the frames of split_frames().
 #include <algorithm>
+#include <deque>
 
 #include "base/check.h"
 #include "fuzz/fuzz_target.h"
@@ -10,6 +11,9 @@ namespace chainps {
 namespace {
 
 struct Stream {
+  Stream(ReceiveArena& arena, size_t read_size, std::span<const std::byte> input)
+      : reader(arena), read_size(read_size), unread_bytes(input) {}
+
   FrameReader reader;
   size_t read_size;
   std::span<const std::byte> unread_bytes;
@@ -46,8 +50,8 @@ std::vector<FuzzInput> generate_seeds() {
 
 void run_input(std::span<const std::byte> input) {
   ReceiveArena arena;
-  std::vector<Stream> streams;
-  for (const size_t read_size : {3, 13, 64, 4096}) streams.push_back({FrameReader(arena), read_size, input});
+  std::deque<Stream> streams;
+  for (const size_t read_size : {3, 13, 64, 4096}) streams.emplace_back(arena, read_size, input);
   while (!streams.front().unread_bytes.empty()) std::ranges::for_each(streams, &Stream::read_once);
 
   const std::vector<Buffer> expected_frames = split_frames(input);
