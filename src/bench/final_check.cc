@@ -2,19 +2,26 @@
 
 #include <algorithm>
 #include <atomic>
+#include <map>
 #include <set>
 
+#include "base/hash.h"
 #include "bench/bench_table.h"
 #include "bench/churn_check.h"
 #include "bench/cluster_monitor.h"
 #include "bench/update_checker.h"
 #include "bench/waiting.h"
 #include "client/blocking_calls.h"
+#include "os/parallel.h"
 
 namespace chainps::bench {
 namespace {
 
 constexpr Duration kManagerTimeout = 30s;
+/// Reopening a session is what a restarted worker does, but costs a handshake with every server. The other sessions
+/// are fenced, which runs the same recovery over shared connections.
+constexpr size_t kMaxReopenedSessionCount = 16;
+constexpr size_t kMaxFencingThreadCount = 16;
 
 /// A push that its worker never saw acknowledged.
 struct UncertainPush {
@@ -28,17 +35,47 @@ struct Expectation {
   std::vector<UncertainPush> uncertain_pushes;
 };
 
-// Reopening a session decides its unacknowledged push. No other step is taken from the cluster, unless it was restored.
-Expectation resolve_steps(const std::filesystem::path& cluster_file, const History& history, bool is_restored,
-                          CheckResult& result) {
+/// Decides the unacknowledged pushes of `worker_ids`, and returns each session's last step.
+std::map<WorkerId, uint64_t> fetch_last_steps(const std::filesystem::path& cluster_file, Client& client,
+                                              std::span<const std::string> worker_ids) {
+  std::map<WorkerId, uint64_t> last_steps;
+  const size_t reopened_count = std::min(worker_ids.size(), kMaxReopenedSessionCount);
+  for (const std::string& worker_id : worker_ids.first(reopened_count))
+    last_steps[hash_worker_name(worker_id)] = connect_client(cluster_file, worker_id).get_last_step();
+  const std::span fenced_ids = worker_ids.subspan(reopened_count);
+  if (fenced_ids.empty()) return last_steps;
+
+  distribute_indexes(fenced_ids.size(), kMaxFencingThreadCount, [&](const IndexSource& take_index) {
+    Client fencing_client = connect_client(cluster_file);
+    while (const auto index = take_index())
+      fencing_client.fence_worker(to_underlying(hash_worker_name(fenced_ids[*index])));
+  });
+  for (const WorkerProgress& worker : client.list_workers())
+    last_steps.try_emplace(WorkerId{worker.worker_hash}, worker.last_step);
+  return last_steps;
+}
+
+// Only the outcome of an unacknowledged push is taken from the cluster, unless it was restored.
+Expectation resolve_steps(const std::filesystem::path& cluster_file, Client& client, const History& history,
+                          bool is_restored, CheckResult& result) {
+  const auto get_min_step = [&](const WorkerHistory& worker) {
+    return is_restored ? 0 : worker.counters.acknowledged_step;
+  };
+  std::vector<std::string> uncertain_ids;
+  for (const WorkerHistory& worker : history.workers) {
+    if (get_min_step(worker) < worker.counters.submitted_step)
+      uncertain_ids.push_back(history.spec.get_worker_id(worker.worker));
+  }
+  // A worker without a committed push is not listed, so its step is 0.
+  std::map<WorkerId, uint64_t> session_steps = fetch_last_steps(cluster_file, client, uncertain_ids);
+
   Expectation expectation;
   for (const WorkerHistory& worker : history.workers) {
-    const uint64_t min_step = is_restored ? 0 : worker.counters.acknowledged_step;
+    const uint64_t min_step = get_min_step(worker);
     const uint64_t max_step = worker.counters.submitted_step;
     uint64_t last_step = min_step;
     if (min_step < max_step) {
-      const uint64_t session_step =
-          connect_client(cluster_file, history.spec.get_worker_id(worker.worker)).get_last_step();
+      const uint64_t session_step = session_steps[hash_worker_name(history.spec.get_worker_id(worker.worker))];
       last_step = std::clamp(session_step, min_step, max_step);
       if (session_step < min_step) ++result.lost_count;
       if (session_step > max_step) ++result.duplicated_count;
@@ -121,7 +158,7 @@ CheckResult check_cluster(const std::filesystem::path& cluster_file, const Histo
   const std::vector<BenchTable> tables = open_tables(client, workload, history.spec);
 
   CheckResult result;
-  Expectation expectation = resolve_steps(cluster_file, history, options.is_restored, result);
+  Expectation expectation = resolve_steps(cluster_file, client, history, options.is_restored, result);
   client.sync();
   for (const BenchTable& table : tables) check_table(cluster_file, table, history, options, expectation, result);
   result.partial_count = std::ranges::count(expectation.uncertain_pushes, true, &UncertainPush::is_partial);

@@ -99,6 +99,18 @@ def test_check_of_a_restored_cluster_ignores_the_errors_of_the_run(cluster, tmp_
     cluster.run_command("bench-check", history, "--restored")
 
 
+def test_check_decides_more_sessions_than_it_reopens(cluster, tmp_path):
+    cluster.start()
+    history, report_file = tmp_path / "history", tmp_path / "report.json"
+    fault = {"at_s": 0.5, "action": "kill", "target": "workers", "count": 20}
+    workload = cluster.write_workload(workers=40, duration_s=1, faults=[fault])
+    cluster.run_command("bench", workload, "--history", history, "--keep-tables")
+    # With --restored, every session's last step is taken from the cluster.
+    cluster.run_command("bench-check", history, "--restored", "--report", report_file)
+    report = json.loads(report_file.read_text())
+    assert report["checked_pushes"] >= report["steps_completed"] > 40
+
+
 def test_shards_are_merged_and_checked_run_after_run(cluster, tmp_path):
     cluster.start()
     workload = cluster.write_workload(workers=5, duration_s=1)
