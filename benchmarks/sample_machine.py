@@ -16,6 +16,9 @@ from typing import Any
 
 INTERVAL_S = 0.5
 SAMPLES_PER_SOCKET_SURVEY = 10
+# Printing 60,000 sockets takes a core for seconds. The filter selects about 3% of the ephemeral ports.
+MAX_SURVEYED_SOCKET_COUNT = 10_000
+SAMPLED_PORTS = "( sport gt :60000 or dport gt :60000 )"
 MEASURED_PROGRAMS = {"chainps", "message_probe"}
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 CPU_STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
@@ -54,13 +57,16 @@ def read_thread_counters() -> dict[str, tuple[str, list[int]]]:
 
 def survey_sockets() -> dict[str, Any]:
     """Returns the median round trip, and the peer, round trip and send queue of the connections that sent most."""
-    text = subprocess.run(["ss", "-tinHO", "state", "established"], capture_output=True, text=True, check=True).stdout
+    socket_counts = "".join(path.read_text() for path in Path("/proc/net").glob("sockstat*"))
+    connection_count = sum(map(int, re.findall(r"TCP6?: inuse (\d+)", socket_counts)))
+    port_filter = SAMPLED_PORTS if connection_count > MAX_SURVEYED_SOCKET_COUNT else ""
+    text = subprocess.check_output(["ss", "-tinHO", "state", "established", *port_filter.split()], text=True)
     pattern = r"^\d+ +(\d+) +\S+ +(\S+):\d+ .* rtt:([\d.]+).* bytes_sent:(\d+)"
     active_lines = [line for line in text.splitlines() if not re.search(r"lastsnd:\d{4}", line)]
     rows = re.findall(pattern, "\n".join(active_lines), re.MULTILINE)
     rows.sort(key=lambda row: -int(row[3]))
     return {
-        "connection_count": text.count("\n"),
+        "connection_count": connection_count,
         "round_trip_ms": statistics.median(float(row[2]) for row in rows) if rows else None,
         "links": [[peer, float(round_trip), int(queued)] for queued, peer, round_trip, _ in rows[:3]],
     }

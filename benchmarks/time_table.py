@@ -1,7 +1,7 @@
 """Prints where the time of a run on many machines went, as the tables of journal/time-at-full-size.md.
 
-Each machine has a directory. It holds the output of sample_machine.py as `samples`, and either its server's log as
-`server.log` or its shard's `*.history`. The machines' clocks must agree. Needs the run's `chainps` on PATH.
+Each machine has a directory. It holds the output of sample_machine.py as `samples`, and either its servers' logs as
+`server*.log` or its shard's `*.history`. The machines' clocks must agree. Needs the run's `chainps` on PATH.
 """
 
 import argparse
@@ -44,10 +44,10 @@ def read_machine(directory: Path, history_name: str) -> Machine:
         command = ["chainps", "bench-spans", str(directory / history_name)]
         for row in csv.DictReader(subprocess.check_output(command, text=True).splitlines()):
             spans[row["kind"]].append([float(row[key]) for key in ("due_s", "begin_s", "end_s")])
-    else:
-        for timestamp, message in re.findall(r"^(\S+Z) (.*)", (directory / "server.log").read_text(), re.MULTILINE):
+    for log_file in directory.glob("server*.log"):
+        for timestamp, message in re.findall(r"^(\S+Z) (.*)", log_file.read_text(), re.MULTILINE):
             log.append((datetime.fromisoformat(timestamp).timestamp(), message))
-    return Machine(directory.name, samples, log, {kind: np.array(rows) for kind, rows in spans.items()})
+    return Machine(directory.name, samples, sorted(log), {kind: np.array(rows) for kind, rows in spans.items()})
 
 
 def compute_shares(samples: list[dict[str, Any]]) -> npt.NDArray[np.float64]:
@@ -95,12 +95,13 @@ def list_phases(
         begin_s = float(np.median([interval[1] for interval in intervals.values()]))
         phases[kind.title()] = (begin_s, {name: interval[2] for name, interval in intervals.items()})
 
-    checkpoint_times = {}
-    for server in servers:
-        for sample in server.select_samples(*arguments.checkpoint_times):
-            if sample.get("disk_written_bytes", 0) > MIN_CHECKPOINT_WRITE_BYTES:
-                checkpoint_times[server.name] = sample["time_s"]
-    phases["Checkpoint: rows"] = (arguments.checkpoint_times[0], checkpoint_times)
+    if arguments.checkpoint_times:
+        checkpoint_times = {}
+        for server in servers:
+            for sample in server.select_samples(*arguments.checkpoint_times):
+                if sample.get("disk_written_bytes", 0) > MIN_CHECKPOINT_WRITE_BYTES:
+                    checkpoint_times[server.name] = sample["time_s"]
+        phases["Checkpoint: rows"] = (arguments.checkpoint_times[0], checkpoint_times)
 
     epoch_s = min(time_s for server in servers for time_s in server.find_log_times("is a joiner") if time_s > fault_s)
     failover_times = {}
@@ -155,7 +156,7 @@ def main() -> None:
     parser.add_argument("directories", type=Path, nargs="+", help="one per server or worker machine")
     parser.add_argument("--history-name", default="run.history")
     parser.add_argument("--fault-time", type=float, required=True, help="the Unix time of the fault")
-    parser.add_argument("--checkpoint-times", type=float, nargs=2, required=True, help="its Unix begin and end times")
+    parser.add_argument("--checkpoint-times", type=float, nargs=2, help="its Unix begin and end times")
     arguments = parser.parse_args()
     machines = [read_machine(directory, arguments.history_name) for directory in arguments.directories]
     servers = [machine for machine in machines if machine.log]
@@ -165,10 +166,11 @@ def main() -> None:
 
     _, load_begin_s, load_end_s = np.median([worker.spans["load"][0] for worker in workers], axis=0)
     fault_s, repair_end_s = arguments.fault_time, max(phases["Repair"][1].values())
+    checkpoint_times = tuple(arguments.checkpoint_times or (load_end_s, load_end_s))
     periods = {
         "whole run": (load_begin_s, load_end_s),
-        "before any event": (load_begin_s, min(fault_s, arguments.checkpoint_times[0])),
-        "checkpoint": tuple(arguments.checkpoint_times),
+        "before any event": (load_begin_s, min(fault_s, checkpoint_times[0])),
+        "checkpoint": checkpoint_times,
         "failover": (fault_s - 0.2, fault_s + FAILOVER_S),
         "repair": (fault_s + FAILOVER_S, min(repair_end_s, load_end_s)),
         "after the repair": (repair_end_s, load_end_s),
