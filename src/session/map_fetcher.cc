@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kPollInterval = 50ms;
 /// At least the longest backoff of a request, whose retries would otherwise poll the same server forever.
 constexpr Duration kIdlePeriod = 200ms;
+constexpr Duration kMaxPacedLatency = 2s;
 constexpr size_t kMinPollsPerManagerPoll = 8;
 
 }  // namespace
@@ -21,8 +22,23 @@ void MapFetcher::handle_announcement(ConnectionId sender, MapVersion version) {
   const MapVersion known_version = routes_.get_map().version;
   if (version <= std::max(known_version, announced_version_)) return;
   announced_version_ = version;
-  transport_.send_frame(sender, encode_message(MapRequest{known_version}));
-  timer_.fire_within(routes_.get_budget().scale_interval(kPollInterval));
+  announcer_ = sender;
+  const TimePoint now = transport_.get_time();
+  if (now < next_fetch_time_) return timer_.fire_within(next_fetch_time_ - now);
+  fetch_announced_map();
+}
+
+// Invariant: among many clients, each has about one map in transit. A zone's failure changes every range over several
+// versions, and each request with the old version is answered with all those changes. A client whose input is queued
+// would otherwise lengthen its own queue with duplicates.
+Duration MapFetcher::get_pacing() const {
+  return routes_.get_budget().get_extra_delay(kPollInterval + std::min(reply_latency_, kMaxPacedLatency) / 4);
+}
+
+void MapFetcher::fetch_announced_map() {
+  transport_.send_frame(std::exchange(announcer_, {}), encode_message(MapRequest{routes_.get_map().version}));
+  next_fetch_time_ = transport_.get_time() + get_pacing();
+  timer_.fire_within(kPollInterval + get_pacing());
 }
 
 void MapFetcher::schedule_poll() {
@@ -32,11 +48,16 @@ void MapFetcher::schedule_poll() {
 
 void MapFetcher::poll_map() {
   const MapVersion known_version = routes_.get_map().version;
-  const bool is_outdated = known_version < announced_version_;
-  if (!std::exchange(is_poll_scheduled_, false) && !is_outdated) return;
-  if (is_outdated) timer_.fire_within(routes_.get_budget().scale_interval(kPollInterval));
+  if (is_outdated() && transport_.get_time() < next_fetch_time_)
+    return timer_.fire_within(next_fetch_time_ - transport_.get_time());
+  if (!std::exchange(is_poll_scheduled_, false) && !is_outdated()) return;
+  if (is_outdated() && routes_.has_connection(announcer_)) return fetch_announced_map();
+  if (is_outdated()) {
+    next_fetch_time_ = transport_.get_time() + get_pacing();
+    timer_.fire_within(kPollInterval + get_pacing());
+  }
   const bool is_first_poll = transport_.get_time() > next_poll_time_ + routes_.get_budget().scale_interval(kIdlePeriod);
-  next_poll_time_ = transport_.get_time() + routes_.get_budget().scale_interval(kPollInterval);
+  next_poll_time_ = transport_.get_time() + kPollInterval + get_pacing();
   // A random server could be the one that has failed.
   if (is_first_poll && routes_.has_connection(last_reply_sender_)) {
     return transport_.send_frame(std::exchange(last_reply_sender_, {}), encode_message(MapRequest{known_version}));

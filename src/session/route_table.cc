@@ -120,7 +120,8 @@ void RouteTable::adopt_map(const ClusterMap& map) {
     Route& route = routes.emplace_back();
     for (const ServerId member : range.members) route.members.push_back(obtain_participant(range, member));
     for (const ServerId joiner : range.joiners) route.future_members.push_back(obtain_participant(range, joiner));
-    for (const ServerId spare : spares) {
+    // With one connection per server, the first route has all the spares.
+    for (const ServerId spare : uses_all_threads_ || routes.size() == 1 ? spares : std::span<const ServerId>()) {
       Peer* peer = obtain_participant(range, spare);
       if (spare_peers.insert(peer).second) route.future_members.push_back(peer);
     }
@@ -149,10 +150,10 @@ void RouteTable::adopt_map(const ClusterMap& map) {
   for (auto& [key, peer] : unused_peers) close_peer(peer);
   if (have_arcs_changed || range_index_->get_active_version() != map.active_version)
     range_index_ = std::make_shared<RangeIndex>(map);
+  prefetch_server_addresses(transport_, map, &map_);
   routes_ = std::move(routes);
   map_ = map;
   assign_groups();
-  prefetch_server_addresses(transport_, map);
 }
 
 void RouteTable::assign_groups() {

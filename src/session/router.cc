@@ -13,9 +13,10 @@ namespace chainps {
 namespace {
 
 constexpr Backoff kRefusalBackoff{2ms, 200ms};
-/// Scaled by the RetryBudget, these add to the delay of each retry, and to the timeout.
+/// Scaled by the RetryBudget, these add to the delay of each retry, to the timeout, and to kMinScanInterval.
 constexpr Duration kRetryPacing = 25ms;
 constexpr Duration kTimeoutPacing = 100ms;
+constexpr Duration kScanPacing = 5ms;
 /// A silent server is usually evicted by then. An earlier duplicate would only add to the backlog of its failover.
 constexpr Duration kMinTimeout = 500ms;
 constexpr Duration kMaxTimeout = 5s;
@@ -98,6 +99,7 @@ void Router::update_map(const ClusterMap& map) {
   if (map.version <= current.version || !validate_successor_map(current, map).is_ok()) return;
   routes_.adopt_map(map);
   requests_.for_each_request([this](PendingRequest& request) { reroute_request(request); });
+  transmit_batch();
   // A split or a merge moves requests to other ranges.
   routes_.for_each_range({}, [this](uint32_t range_index) { get_window(range_index).clear_bytes(); });
   requests_.for_each_request(
@@ -203,6 +205,9 @@ void Router::reroute_request(PendingRequest& request) {
   } else if (range.epoch != request.epoch) {
     request.epoch = range.epoch;
     request.refusal_count = request.timeout_count = 0;
+    // A zone's failure makes every client resend most requests. With few clients, the gateway's hops would cost more.
+    const bool is_grouped = routes_.get_budget().get_factor() > 1 && uses_groups() && carries_commit(request.operation);
+    if (is_grouped && is_serving(range)) return batch_.push_back(&request);
     transmit_request(request);
   } else if (request.is_in_flight() && !routes_.has_connection(request.entry_point.connection)) {
     record_probe("gateway_replaced");
@@ -370,6 +375,13 @@ void Router::handle_deadline(PendingRequest& request) {
                         make_status(StatusCode::kConflict, "range {} has been merged", to_underlying(range.id)),
                         std::as_bytes(std::span(&ballot, 1)));
   }
+  // A request that was refused for its epoch would be refused again, until the announced map resends it.
+  const bool is_duplicate = request.is_in_flight() || map_fetcher_.is_outdated();
+  const TimePoint now = transport_.get_time();
+  if (is_duplicate && !duplicate_quota_.is_available(now, routes_.get_budget(), routes_.get_map())) {
+    request.deadline = duplicate_quota_.get_period_end();
+    return timer_.fire_within(std::min(request.deadline - now, routes_.get_budget().scale_interval(kMaxScanInterval)));
+  }
   if (request.is_in_flight()) {
     const ConnectionId connection = request.entry_point.connection;
     if (routes_.try_abort_handshake(connection)) return handle_close(connection, CloseReason::kBroken);
@@ -386,6 +398,7 @@ void Router::handle_deadline(PendingRequest& request) {
     record_probe("request_timed_out");
     ++request.timeout_count;
   }
+  if (is_duplicate) duplicate_quota_.record_messages(now, routes_.get_budget(), 1);
   transmit_request(request);
 }
 
@@ -415,15 +428,18 @@ void Router::handle_timer() {
   const TimePoint overdue_send_time = now - tolerated_latency;
   const Duration stall_threshold = routes_.get_budget().scale_interval(kStallThreshold);
   const Duration max_scan_interval = routes_.get_budget().scale_interval(kMaxScanInterval);
-  const Duration min_scan_interval = routes_.get_budget().scale_interval(kMinScanInterval);
+  const Duration min_scan_interval = kMinScanInterval + routes_.get_budget().get_extra_delay(kScanPacing);
   size_t pending_probe_count = routes_.count_pending_probes();
   requests_.for_each_request([&](PendingRequest& request) {
     const Duration overdue_duration = request.is_in_flight() ? overdue_send_time - request.send_time : Duration{};
     if (request.is_in_flight() && request.subscription_time <= now) map_fetcher_.schedule_poll();
-    if (overdue_duration >= stall_threshold && !request.has_probed && pending_probe_count < kMaxPendingProbes) {
+    if (overdue_duration >= stall_threshold && !request.has_probed && pending_probe_count < kMaxPendingProbes &&
+        probe_quota_.is_available(now, routes_.get_budget(), routes_.get_map())) {
       request.has_probed = true;
-      pending_probe_count +=
+      const size_t probe_count =
           routes_.probe_members(routes_.get_route(request.range_index), kMinProbeTimeout + tolerated_latency);
+      pending_probe_count += probe_count;
+      probe_quota_.record_messages(now, routes_.get_budget(), probe_count);
     }
     if (request.deadline <= now) return handle_deadline(request);
     timer_.fire_within(std::clamp(request.deadline - now, min_scan_interval, max_scan_interval));

@@ -6,6 +6,7 @@
 #include "session/known_tables.h"
 #include "session/map_fetcher.h"
 #include "session/request_table.h"
+#include "session/retry_quota.h"
 #include "session/route_table.h"
 
 namespace chainps {
@@ -145,6 +146,8 @@ class Router final : private ConnectionHandler {
   std::vector<PendingRequest*> batch_;
   RouteTable routes_;
   MapFetcher map_fetcher_;
+  RetryQuota duplicate_quota_;
+  RetryQuota probe_quota_;
   RequestTable requests_;
   KnownTables tables_;
   Commit commit_;

@@ -46,7 +46,7 @@ bool dispatch_body(std::span<const std::byte> body, const Handler& handler) {
 void Router::handle_frame(ConnectionId connection, Buffer frame) {
   routes_.get_peer(connection).silence_deadline.reset();
   if (get_frame_type(frame) == FrameType::kReply) {
-    map_fetcher_.record_reply(connection);
+    map_fetcher_.record_reply(connection, smoothed_latency_);
     if (handle_reply(connection, frame)) return;
   } else if (const auto notice = decode_message<MapNotice>(frame)) {
     record_link_backlog(routes_.get_peer(connection), notice->link_backlog);
