@@ -39,7 +39,8 @@ Single runs on a busy machine, which did not alternate with the previous release
 | Case | Before | Now |
 |---|---|---|
 | 24 servers lose a zone, and one link is then full (three runs of 22 to 40 s) | 4 or 5 evictions of that server, up to 90 maps; longest call 3.5 s | None, 20 to 22 maps; longest call 3.0, 2.8 and, with shedding, 2.6 s |
-| A crash after two replacements of slow servers | 7 of 8 serve | 8 of 8 |
+| The same for 75 s, at a load average above 200 | | None, 34 maps; longest call 3.4 s |
+| A crash after two replacements of slow servers (three runs) | 7 of 8 serve | 8 of 8 |
 | `slow_server.py delay`, at half of the load | 1.3 s, at the full load | 1.4 s |
 | `slow_server.py cpu`, at half of the load, which keeps 85% of its steps | 1.5 s, at the full load | About 12 s |
 | 256 servers and 128 spares on separate machines lose a zone, with a fixed timeout of 500 ms | Not run | No live server evicted under load |
