@@ -10,6 +10,9 @@ Retries, failovers and the windows of a large pull reordered them too.
 **Fix.** `PullOrder` completes the pulls of a table in the order in which they began. A pull sends once its predecessor has sent everything, and compares its log indexes with those already returned when it is the first.
 If it has overtaken one, it and the later pulls in flight read again, one at a time. Blocking pulls of different threads stay independent.
 
+An independent, model-run check of the fix found that a shared session still started a rank's `push_pull` before its prefetch, which was waiting for the other ranks: 39 and 53 of 300 steps went backward.
+The host now starts the waiting pulls first. The reverse order stays open, because a pull that waited for the other ranks' pushes could deadlock a program with a barrier.
+
 | Rejected, by reasoning | Why |
 |---|---|
 | Repeat only the overtaking pull | Its new read is later than those of the pulls behind it. With a continuous stream, the repetitions never end. |

@@ -89,6 +89,12 @@ void SessionHost::handle_request(uint32_t rank_index, std::span<const std::byte>
     rank.fused_pull = call;
   } else if (operation <= RankOperation::kClose) {
     if (operation == RankOperation::kPush) pull_schedule_.record_push(rank_index);
+    // Invariant: a rank's waiting pulls reach the session before its later read, so that PullOrder keeps their order.
+    const auto is_of_rank = [rank_index](const auto& entry) { return entry.second->rank == rank_index; };
+    if (rank.fused_pull || operation == RankOperation::kPullAfterPushes) {
+      while (std::ranges::any_of(waiting_pulls_, is_of_rank))
+        start_pull({std::move(waiting_pulls_.extract(waiting_pulls_.begin()).mapped())});
+    }
     if (rank.fused_pull) rank.fused_pulls[call->request.id] = std::move(rank.fused_pull);
     rank.ordered_calls.push_back(call);
     start_ordered_calls();

@@ -315,3 +315,28 @@ def test_default_steps_stay_equal_after_a_failure(ranks, client, name):
         with contextlib.suppress(chainps.NotFoundError):
             run_on_ranks(lambda pair: pair[0].push(pair[1]), list(zip(ranks, rank_updates, strict=True)))
     assert [rank.last_step for rank in ranks] == [2] * RANK_COUNT
+
+
+def test_push_pull_is_never_older_than_a_prefetch_that_waits_for_other_ranks(ranks, client, name):
+    other_table, stop_event = client.create_table(name, 1, chainps.SGD(1)), threading.Event()
+
+    def push_until_stopped():
+        while not stop_event.is_set():
+            other_table.push([0], [[-1.0]])
+
+    def run_steps(rank):
+        table, differences = ranks[rank].get_table(name), []
+        for _ in range(200):
+            prefetch = table.pull_async([0]) if rank == 0 else None
+            rows = ranks[rank].push_pull({table: ([1], [[-1.0]])}, {table: [0]})[table]
+            if prefetch:
+                differences.append(rows.item() - prefetch.result().item())
+        return differences
+
+    with ThreadPoolExecutor() as executor:
+        writer = executor.submit(push_until_stopped)
+        try:
+            assert min(run_on_ranks(run_steps)[0]) >= 0
+        finally:
+            stop_event.set()
+    writer.result()
