@@ -79,5 +79,24 @@ instead of a third of them, which overloads it whatever the copy does. Yielding 
 | And moved groups | 1.6-1.8 | 5.1, 4.4, 4.7 |
 
 A window six times as large was no faster (1.23 s against 1.15, at a lower load). The repair leaves a backlog of 0.9 s, which a fifth of
-the capacity needs 3.6 s to clear. Not built, but the next step here and on limited links: chaining the second joiner behind the first would halve a sole
-member's copy and forwarding work. It changes who echoes, who reports a broken stream, and which links the managers blame.
+the capacity needs 3.6 s to clear. See [catch-up.md](catch-up.md#the-roofline-and-joiners-as-gateways).
+
+## A sole member's interface
+
+A saturated sole member [starved its copies](bugs/sole-member-starves-copies.md). It now favours one copy per range, which keeps a fifth of all that the server sends. That joiner is promoted at once,
+as the tail, and continues the other's copy. This halves the sole member's copying without a chain of joiners, which would have changed who echoes and who reports a broken stream.
+
+The share conflicts with limited links, where a sole member's training takes 66% of its interface. Push p99 of `limited_copy.py --scale 4 --failures 2`, one run each on a busy machine:
+
+| Version | p99, ms | Repair, s |
+|---|---|---|
+| Before | 89, 57 | 11.8, 11.5 |
+| Only the favoured copy and the early promotion | 115 | 12.0 |
+| And a share of a sixth, from the first chunk | 352 | 12.4 |
+| And a quarter | 1,590; 1,076 with the rules for hidden queues | 12.4, 12.3 |
+
+With the share, the failover's backlog never drained. The old share of a link had been harmless only because the largest window capped it, which is also why it starved.
+The share therefore begins 2 s after the epoch, and applies only while the copy is below it on average. On these links the copies have about a third. **That last form has no valid run of this benchmark:**
+the machine was overloaded, and the old build also had a p99 of 5 to 6 s.
+
+Near the CPU's capacity, a largest window for the favoured copy alone lengthened the repair from 2.3-2.8 s to 3.3-4.6, and did not shorten the catch-up. Both copies therefore still get it. That form was not timed either.

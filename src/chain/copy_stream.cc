@@ -9,16 +9,37 @@
 namespace chainps {
 namespace {
 
-/// Counts the links over which `joiner` receives copies.
-size_t count_copy_links(const ClusterMap& map, ServerId joiner) {
-  const ServerInfo& destination = map.find_server(joiner)->info;
-  std::set<std::tuple<ServerId, uint32_t, uint32_t>> links;
+/// A sole member favours one joiner, which is promoted as soon as it is complete and then feeds the other. The choice
+/// alternates between ranges, so that both joiners are busy.
+CopyQueue::Rank get_copy_rank(const RangeConfig& range, ServerId joiner) {
+  const bool is_second =
+      range.members.size() == 1 && joiner != range.joiners[to_underlying(range.id) % range.joiners.size()];
+  return {range.members.size() + (is_second ? 1 : 0), range.id};
+}
+
+/// Counts the links of the copies for which `is_counted(range, joiner)` holds.
+template <class Predicate>
+size_t count_copy_links(const ClusterMap& map, const Predicate& is_counted) {
+  std::set<std::tuple<ServerId, uint32_t, ServerId, uint32_t>> links;
   for (const RangeConfig& range : map.ranges) {
-    if (!range.has_joiner(joiner) || range.members.empty()) continue;
-    const ServerInfo& source = map.find_server(range.members.back())->info;
-    links.insert({source.id, range.get_thread_index(source), range.get_thread_index(destination)});
+    for (const ServerId joiner : range.joiners) {
+      if (range.members.empty() || !is_counted(range, joiner)) continue;
+      const ServerInfo& source = map.find_server(range.members.back())->info;
+      const ServerInfo& destination = map.find_server(joiner)->info;
+      links.insert({source.id, range.get_thread_index(source), joiner, range.get_thread_index(destination)});
+    }
   }
   return links.size();
+}
+
+size_t count_joiner_links(const ClusterMap& map, ServerId server) {
+  return count_copy_links(map, [&](const RangeConfig& /*range*/, ServerId joiner) { return joiner == server; });
+}
+
+size_t count_sole_member_links(const ClusterMap& map, ServerId server) {
+  return count_copy_links(map, [&](const RangeConfig& range, ServerId joiner) {
+    return range.members.back() == server && get_copy_rank(range, joiner).first == 1;
+  });
 }
 
 /// This much is sent outside the window, so that a scan gains at least as fast as pushes create rows.
@@ -33,8 +54,9 @@ CopyStream::CopyStream(const ServerContext& server, const RangeConfig& config, c
       messages_{config.id, config.epoch},
       log_(log),
       link_(server.acquire_link(config, joiner, LinkDirection::kDownstream)),
-      rank_(config.members.size(), config.id),
-      max_window_bytes_(server.limits.copy_window_bytes / count_copy_links(server.map, joiner)),
+      rank_(get_copy_rank(config, joiner)),
+      max_window_bytes_(server.limits.copy_window_bytes / count_joiner_links(server.map, joiner)),
+      source_{config.members.size() == 1, rank_.first == 1 ? count_sole_member_links(server.map, server.id) : 0},
       copy_delay_(server.limits.copy_delay / (config.members.size() > 1 ? 1 : 4)) {
   // Invariant: two disks have a snapshot before an entry is acknowledged, because a rebuild needs one as its base.
   // Until the range has applied an entry, its former members may have none, so a sole member awaits the joiner's
@@ -78,7 +100,7 @@ bool CopyStream::try_start_stream() {
   if (starts_.iteration_time != transport_.get_time()) starts_ = {transport_.get_time()};
   if (starts_.byte_count >= max_start_bytes_) return false;
   is_started_ = true;
-  window_ = std::make_unique<CopyWindow>(link_->get_copy_queue(), rank_, max_window_bytes_, epoch_start_time_);
+  window_ = std::make_unique<CopyWindow>(link_->get_copy_queue(), rank_, max_window_bytes_, epoch_start_time_, source_);
   sent_index_ = echoed_index_ = announced_applied_index_ = log_.get_applied_index();
   compensated_bytes_ = get_creation_credit(log_);
   Buffer begin_message = build_begin_message(messages_, log_);
@@ -168,7 +190,8 @@ void CopyStream::handle_echo(const Buffer& echo) {
       scan_.skip_to(*body->resumed_cursor);
       copy_delay_ = {};  // No former member was going to replace this joiner in the previous epoch either.
     }
-    window_->record_busy_time(transport_.get_thread_times().busy_time, transport_.get_time());
+    const SourceLoad load{transport_.get_thread_times().busy_time, transport_.get_process_sent_bytes()};
+    window_->record_source_load(load, transport_.get_time());
     window_->record_echo(body->chunk_number, transport_.get_time());
   }
 }

@@ -51,6 +51,7 @@ class CopyStream {
   std::shared_ptr<Link> link_;
   CopyQueue::Rank rank_;
   size_t max_window_bytes_;
+  CopySource source_;
   Epoch eviction_epoch_{};  // Of the joiner, if it is a former member.
   Duration copy_delay_;
   TimePoint epoch_start_time_ = transport_.get_time();

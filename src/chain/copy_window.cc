@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <chrono>
+#include <cmath>
 
 #include "base/test_hooks.h"
 #include "base/units.h"
@@ -18,30 +19,32 @@ constexpr Duration kPathChangeDelay = 25ms;
 constexpr double kMinResizeFactor = 0.75;
 constexpr double kMaxResizeFactor = 2;
 constexpr double kMinShareResizeFactor = 1.125;
-/// The shares of a link's traffic below which the window grows regardless of the delay.
+/// The share of a link's traffic below which the window grows regardless of the delay.
 constexpr double kMinShare = 0.2;
-constexpr double kSoleMemberMinShare = 0.25;
+/// The same for all that a sole member sends.
+constexpr double kSoleMemberMinShare = 0.2;
+/// The backlog of a failover also fills the interface, and would hardly drain beside that share.
+constexpr Duration kInterfaceShareDelay = 2s;
+/// On a full interface the round trip includes a call of every worker, so that share needs a window above the maximum.
+constexpr size_t kSoleMemberWindowFactor = 8;
 constexpr Duration kFirstDrainDelay = 125ms;
 constexpr Duration kDrainDuration = 25ms;
+constexpr Duration kLongDrainPeriod = 500ms;
+/// The share of a link's traffic above which its queue is the copy's own.
+constexpr double kDominantShare = 0.75;
 constexpr Duration kLoadPeriod = 50ms;
 constexpr double kSaturatedBusyShare = 0.95;
 
-/// The intervals between drains double, so a long copy loses almost no time to them.
-bool is_drain_due(const CopyQueue& queue, TimePoint now) {
-  // A shorter round trip hides no queue that matters, and a longer one would end after the drain.
-  if (queue.min_round_trip < kTargetQueueingDelay || queue.min_round_trip > kDrainDuration) return false;
-  const Duration age = now - queue.epoch_start_time;
-  const auto multiple = static_cast<int64_t>(std::bit_floor(static_cast<uint64_t>(age / kFirstDrainDelay)));
-  return multiple > 0 && age - multiple * kFirstDrainDelay < kDrainDuration && !is_bug_seeded("copy_never_drains");
-}
-
 }  // namespace
 
-CopyWindow::CopyWindow(CopyQueue& queue, CopyQueue::Rank rank, size_t max_bytes, TimePoint epoch_start_time)
+CopyWindow::CopyWindow(CopyQueue& queue, CopyQueue::Rank rank, size_t max_bytes, TimePoint epoch_start_time,
+                       CopySource source)
     : queue_(queue),
       position_(queue.ranks.insert(rank)),
       max_bytes_(std::max<size_t>(max_bytes, 1)),
-      initial_bytes_(max_bytes / kInitialWindowDivisor + 1) {
+      initial_bytes_(max_bytes / kInitialWindowDivisor + 1),
+      source_(source),
+      start_time_(epoch_start_time) {
   queue.epoch_start_time = std::max(queue.epoch_start_time, epoch_start_time);
   if (queue.ranks.size() > 1) return;
   queue.is_draining = false;
@@ -49,6 +52,7 @@ CopyWindow::CopyWindow(CopyQueue& queue, CopyQueue::Rank rank, size_t max_bytes,
   queue.min_round_trip = Duration::max();
   queue.last_round_trip.reset();
   queue.jitter = {};
+  queue.deficit_bytes = 0;
 }
 
 size_t CopyWindow::get_window_bytes() const {
@@ -64,32 +68,68 @@ bool CopyWindow::is_full() const {
 void CopyWindow::record_chunk(TimePoint now) {
   ++sent_chunk_number_;
   if (!sample_ && is_first() && is_full()) {
-    sample_ = Sample{sent_chunk_number_, now, queue_.link_sent_bytes, queue_.is_draining};
+    sample_ = Sample{sent_chunk_number_, now, queue_.link_sent_bytes, source_sent_bytes_, queue_.is_draining};
   }
 }
 
-void CopyWindow::record_busy_time(Duration total_busy_time, TimePoint now) {
+void CopyWindow::record_source_load(const SourceLoad& load, TimePoint now) {
+  source_sent_bytes_ = load.sent_bytes;
   if (load_sample_ && now - load_sample_->time < kLoadPeriod) return;
-  const std::optional<LoadSample> previous = std::exchange(load_sample_, LoadSample{now, total_busy_time});
+  const std::optional<LoadSample> previous = std::exchange(load_sample_, LoadSample{now, load.busy_time});
   const bool is_saturated =
-      previous && total_busy_time - previous->total_busy_time >= kSaturatedBusyShare * (now - previous->time);
-  is_urgent_ = is_saturated && has_sole_member() && !is_bug_seeded("saturated_sole_member_yields");
+      previous && load.busy_time - previous->total_busy_time >= kSaturatedBusyShare * (now - previous->time);
+  is_urgent_ = is_saturated && source_.is_sole_member && !is_bug_seeded("saturated_sole_member_yields");
   if (is_urgent_) record_probe("urgent_copy");
+}
+
+bool CopyWindow::is_drain_due(TimePoint now) const {
+  // A shorter round trip hides no queue that matters.
+  if (queue_.min_round_trip < kTargetQueueingDelay || is_bug_seeded("copy_never_drains")) return false;
+  const Duration age = now - queue_.epoch_start_time;
+  // A standing queue in the interface can starve the server's other connections, which stalls all workers.
+  if (queue_.min_round_trip > kDrainDuration) {
+    return fills_socket_ && age % kLongDrainPeriod < 2 * std::min(queue_.min_round_trip, kLongDrainPeriod / 4) &&
+           !is_bug_seeded("copy_takes_its_queue_for_the_path");
+  }
+  // The intervals between these drains double, so a long copy loses almost no time to them.
+  const auto multiple = static_cast<int64_t>(std::bit_floor(static_cast<uint64_t>(age / kFirstDrainDelay)));
+  return multiple > 0 && age - multiple * kFirstDrainDelay < kDrainDuration;
 }
 
 void CopyWindow::record_echo(uint64_t chunk_number, TimePoint now) {
   echoed_chunk_number_ = chunk_number;
-  if (is_first()) queue_.is_draining = !is_urgent_ && is_drain_due(queue_, now);
+  if (is_first()) queue_.is_draining = !is_urgent_ && is_drain_due(now);
   if (!sample_ || chunk_number < sample_->chunk_number) return;
   const Sample sample = *sample_;
   sample_.reset();
   double factor = record_round_trip(now - sample.send_time);
   if (sample.is_during_drain) return record_probe("copy_queue_drained");
-  if (!has_min_share(sample) && !is_bug_seeded("copy_has_no_min_share"))
+  const double link_share = compute_link_share(sample);
+  // A round trip that has always been long is no reason to grow while the link's frames wait in the socket.
+  const bool hides_backlog = queue_.min_round_trip > kDrainDuration && queue_.unsent_bytes > queue_.window_bytes / 4;
+  fills_socket_ = hides_backlog && link_share > kDominantShare;
+  if (hides_backlog && !fills_socket_ && !is_bug_seeded("copy_takes_backlog_for_the_path")) factor = kMinResizeFactor;
+  if (link_share < kMinShare && !is_bug_seeded("copy_has_no_min_share"))
     factor = std::max(factor, kMinShareResizeFactor);
   if (is_urgent_) factor = kMaxResizeFactor;
   const auto window_bytes = static_cast<size_t>(factor * static_cast<double>(queue_.window_bytes));
-  queue_.window_bytes = std::clamp(window_bytes, initial_bytes_, max_bytes_);
+  queue_.window_bytes =
+      std::max(std::clamp(window_bytes, initial_bytes_, max_bytes_), record_interface_share(sample, now));
+}
+
+size_t CopyWindow::record_interface_share(const Sample& sample, TimePoint now) {
+  if (source_.favoured_link_count == 0 || sample.source_sent_bytes == 0 ||
+      is_bug_seeded("sole_member_has_no_interface_share"))
+    return 0;
+  const auto sent_bytes = static_cast<double>(source_sent_bytes_ - sample.source_sent_bytes);
+  const double share_bytes = kSoleMemberMinShare * sent_bytes / static_cast<double>(source_.favoured_link_count);
+  const auto window_bytes = static_cast<double>(queue_.window_bytes);
+  if (now - start_time_ < kInterfaceShareDelay) return 0;
+  queue_.deficit_bytes += share_bytes - window_bytes;
+  if (queue_.deficit_bytes <= 0) return 0;
+  // The geometric mean halves the step, because one sample is noisy.
+  const double next_bytes = std::min(std::sqrt(share_bytes * window_bytes), kMaxResizeFactor * window_bytes);
+  return std::min(static_cast<size_t>(next_bytes), kSoleMemberWindowFactor * max_bytes_);
 }
 
 double CopyWindow::record_round_trip(Duration round_trip) {
@@ -107,12 +147,12 @@ double CopyWindow::record_round_trip(Duration round_trip) {
   return std::clamp(target / mean, kMinResizeFactor, kMaxResizeFactor);
 }
 
-bool CopyWindow::has_min_share(const Sample& sample) const {
+double CopyWindow::compute_link_share(const Sample& sample) const {
   const uint64_t chunk_bytes = (sent_chunk_number_ - sample.chunk_number) * get_chunk_bytes();
   const double other_bytes =
       static_cast<double>(queue_.link_sent_bytes - sample.link_sent_bytes) - static_cast<double>(chunk_bytes);
   const auto window_bytes = static_cast<double>(queue_.window_bytes);
-  return window_bytes >= (has_sole_member() ? kSoleMemberMinShare : kMinShare) * (window_bytes + other_bytes);
+  return window_bytes / (window_bytes + std::max(other_bytes, 0.0));
 }
 
 }  // namespace chainps

@@ -114,6 +114,10 @@ void LinkSet::handle_tick(Duration pause) {
       continue;
     }
     connect_link(key.peer, *link);
+    if (!link->copy_queue_.ranks.empty()) {
+      link->copy_queue_.unsent_bytes =
+          link->get_queued_bytes() + transport_.get_path_statistics(link->connection_).unsent_bytes;
+    }
     link->last_frame_time_ = std::min(now, link->last_frame_time_ + pause);
     if (auto& ping_time = link->unanswered_ping_time_) {
       ping_time = std::min(now, *ping_time + pause);

@@ -118,6 +118,7 @@ void reconfigure_ranges(MapDecision& decision, const Observations& observations)
   MoveBudget budget(decision.map, observations.share_limits);
   const TargetChains targets(decision.map, observations, budget);
   std::vector<RangeConfig*> changed_ranges;
+  std::vector<RangeConfig*> reordered_ranges;
   std::vector<std::string> reasons;
   for (RangeConfig& range : decision.map.ranges) {
     budget.remove_range(range);
@@ -125,6 +126,8 @@ void reconfigure_ranges(MapDecision& decision, const Observations& observations)
     budget.add_range(next);
     if (cause) {
       changed_ranges.push_back(&range);
+      // A promoted joiner stays the tail and feeds the other, because the sole member's interface may be full.
+      if (cause != EpochCause::kFirstJoinerCaughtUp) reordered_ranges.push_back(&range);
       reasons.push_back(describe_epoch_cause(decision.map, range, *cause));
     }
     if (next.is_lost && !range.is_lost) {
@@ -137,7 +140,7 @@ void reconfigure_ranges(MapDecision& decision, const Observations& observations)
     }
     range = std::move(next);
   }
-  order_degraded_chains(decision.map, changed_ranges);
+  order_degraded_chains(decision.map, reordered_ranges);
   for (size_t index = 0; index < reasons.size(); ++index) {
     const RangeConfig& range = *changed_ranges[index];
     decision.reasons.push_back(fmt::format("range {} epoch {} {}: {}", to_underlying(range.id), range.epoch,

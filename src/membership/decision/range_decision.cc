@@ -97,12 +97,21 @@ class RangePlanner {
     is_copying = is_copying || (!next.joiners.empty() && next.joiners == current_.joiners);
     if (!has_enough_participants(next)) return std::nullopt;
 
-    // Every new epoch restarts the copies, so only a repair may interrupt one.
+    // Every new epoch restarts the streams, so only a repair or a second member may interrupt a copy.
     std::optional<EpochCause> cause = find_repair_cause(next);
     if (!cause && !is_copying) cause = find_convergence_cause(next);
+    if (!cause && gains_second_member(next)) cause = EpochCause::kFirstJoinerCaughtUp;
     if (!cause) return std::nullopt;
     record_former_members(next);
     return RangeDecision{std::move(next), cause};
+  }
+
+  /// A sole member's first complete joiner does not wait for the other, unless that is catching up: the new member has
+  /// no replay log, so a copy of the rows would replace the catch-up.
+  [[nodiscard]] bool gains_second_member(const RangeConfig& next) const {
+    return current_.members.size() == 1 && next.members.size() > 1 &&
+           std::ranges::none_of(next.joiners, std::bind_front(&RangePlanner::can_catch_up, this)) &&
+           !is_bug_seeded("first_joiner_awaits_second");
   }
 
   /// Members on the evicted side of a cut keep serving, but not with a failed participant or a joiner on the other
@@ -443,6 +452,8 @@ std::string describe_epoch_cause(const ClusterMap& map, const RangeConfig& previ
       return "a server became available";
     case EpochCause::kFormerMemberReturned:
       return "a former member has returned";
+    case EpochCause::kFirstJoinerCaughtUp:
+      return "a joiner of the sole member caught up";
     case EpochCause::kJoinersCaughtUp:
       return fmt::format("{} caught up", map.format_names(previous.joiners));
     case EpochCause::kSoleMemberRelief:

@@ -20,6 +20,7 @@ enum class EpochCause : uint8_t {
   kIsolatedMemberFailed,
   kServerAvailable,
   kFormerMemberReturned,
+  kFirstJoinerCaughtUp,
   // Steps towards the target chain, which wait for the copies to end.
   kJoinersCaughtUp,
   kSoleMemberRelief,
@@ -37,6 +38,7 @@ struct RangeDecision {
 ///   Condition                                        New epoch
 ///   a participant is unavailable                     without it, and with joiners up to replica_count participants
 ///   every joiner has caught up                       with them as members, and without the surplus members
+///   a joiner of a sole member has caught up          with it as a member, and the same other joiners
 ///   a former member has returned, and can catch up   with it as a joiner, instead of one outside the target chain
 ///   a copy stream broke                              with the same participants
 ///   a joiner has run out of memory                   with another joiner, or with none

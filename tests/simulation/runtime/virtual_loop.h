@@ -39,6 +39,8 @@ class VirtualLoop final : public Transport {
   /// A slowed process spends the rest of each iteration waiting for a CPU.
   [[nodiscard]] ThreadTimes get_thread_times() const override { return thread_times_; }
   [[nodiscard]] uint64_t get_transferred_bytes() const override { return sent_bytes_; }
+  /// Omits the other threads of the process.
+  [[nodiscard]] uint64_t get_process_sent_bytes() const override { return sent_bytes_; }
   [[nodiscard]] TimePoint get_time() const override;
   uint64_t generate_random() override { return scheduler_.get_random().draw_bits(); }
   TimerId create_timer(Task callback) override;

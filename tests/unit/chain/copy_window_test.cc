@@ -151,32 +151,85 @@ TEST(CopyWindow, ShrinksWhenOtherTrafficTakesTheBandwidthAndGrowsAgain) {
   EXPECT_EQ(run_round_trips(window, 10, 1ms), kMiB);
 }
 
-TEST(CopyWindow, KeepsAShareOfAnOverloadedLinkThatIsLargerForASoleMember) {
-  const auto measure_share = [](size_t member_count) {
-    CopyQueue queue;
-    CopyWindow window(queue, {member_count, RangeId{0}}, 3 * kMiB);
-    run_round_trips(window, 10, 1ms);
-    double chunk_bytes = 0;
-    for (int round = 0; round < 1000; ++round) {
-      for (; !window.is_full(); window.record_chunk({})) chunk_bytes += static_cast<double>(window.get_chunk_bytes());
-      queue.link_sent_bytes += 4 * kMiB;
-      window.record_echo(window.get_sent_chunk_number(), TimePoint(20ms));
+struct OverloadShares {
+  double link_share = 0;
+  double interface_share = 0;
+};
+
+/// In each round trip of 20 ms, the source also sends 4 MiB on the copy's link, and 12 MiB on other connections.
+OverloadShares simulate_overloaded_source(size_t member_count, size_t source_link_count = 1,
+                                          Duration epoch_age = 1min) {
+  CopyQueue queue;
+  CopyWindow window(queue, {member_count, RangeId{0}}, 3 * kMiB, TimePoint(-epoch_age),
+                    {member_count == 1, member_count == 1 ? source_link_count : 0});
+  run_round_trips(window, 10, 1ms);
+  uint64_t chunk_bytes = 0;
+  uint64_t source_sent_bytes = 0;
+  for (int round = 0; round < 1000; ++round) {
+    for (; !window.is_full(); window.record_chunk({})) chunk_bytes += window.get_chunk_bytes();
+    queue.link_sent_bytes += 4 * kMiB;
+    source_sent_bytes = 4 * queue.link_sent_bytes + source_link_count * chunk_bytes;
+    window.record_source_load({.sent_bytes = source_sent_bytes}, TimePoint(20ms));
+    window.record_echo(window.get_sent_chunk_number(), TimePoint(20ms));
+  }
+  return {static_cast<double>(chunk_bytes) / static_cast<double>(chunk_bytes + queue.link_sent_bytes),
+          static_cast<double>(source_link_count * chunk_bytes) / static_cast<double>(source_sent_bytes)};
+}
+
+TEST(CopyWindow, KeepsAShareOfAnOverloadedLink) { EXPECT_NEAR(simulate_overloaded_source(2).link_share, 0.2, 0.02); }
+
+TEST(CopyWindow, TheCopiesOfASoleMemberKeepAShareOfItsInterface) {
+  for (const size_t link_count : {1, 3})
+    EXPECT_NEAR(simulate_overloaded_source(1, link_count).interface_share, 0.2, 0.02);
+}
+
+TEST(CopyWindow, TheInterfaceShareWaitsForTheBacklogOfTheFailover) {
+  EXPECT_NEAR(simulate_overloaded_source(1, 1, 0s).link_share, 0.2, 0.02);
+}
+
+TEST(CopyWindow, DoesNotTakeItsOwnQueueForALongPath) {
+  constexpr int64_t kBytesPerUs = 30;
+  CopyQueue queue;
+  CopyWindow window(queue, {2, RangeId{0}}, 3 * kMiB);
+  ASSERT_EQ(run_round_trips(window, 10, 150ms), 3 * kMiB);  // Amid the backlog of a failover.
+  std::deque<std::pair<TimePoint, uint64_t>> echoes;
+  TimePoint now(150ms);
+  TimePoint link_idle_time;
+  for (; now < TimePoint(2s); echoes.pop_front()) {
+    for (; !window.is_full(); window.record_chunk(now)) {
+      const auto chunk_bytes = static_cast<int64_t>(window.get_chunk_bytes());
+      queue.link_sent_bytes += chunk_bytes;
+      link_idle_time = std::max(link_idle_time, now) + chunk_bytes * Duration(1us) / kBytesPerUs;
+      echoes.emplace_back(link_idle_time + 500us, window.get_sent_chunk_number() + 1);
     }
-    return chunk_bytes / (chunk_bytes + static_cast<double>(queue.link_sent_bytes));
-  };
-  EXPECT_NEAR(measure_share(2), 0.2, 0.02);
-  EXPECT_NEAR(measure_share(1), 0.25, 0.02);
+    now = echoes.front().first;
+    queue.unsent_bytes = std::max<int64_t>((link_idle_time - now) / 1us, 0) * kBytesPerUs;
+    window.record_echo(echoes.front().second, now);
+  }
+  EXPECT_LT(link_idle_time - now, 10ms);
+}
+
+TEST(CopyWindow, DoesNotTakeABacklogOfEntriesForALongPath) {
+  CopyQueue queue{.unsent_bytes = kMiB};
+  CopyWindow window(queue, {2, RangeId{0}}, kMiB);
+  uint64_t chunk_bytes = 0;
+  for (int round = 0; round < 1000; ++round) {
+    for (; !window.is_full(); window.record_chunk({})) chunk_bytes += window.get_chunk_bytes();
+    queue.link_sent_bytes += kMiB;
+    window.record_echo(window.get_sent_chunk_number(), TimePoint(300ms));
+  }
+  EXPECT_NEAR(static_cast<double>(chunk_bytes) / static_cast<double>(chunk_bytes + queue.link_sent_bytes), 0.2, 0.03);
 }
 
 TEST(CopyWindow, IgnoresTheDelayOnlyWhileASoleMemberIsSaturated) {
   for (const size_t member_count : {1, 2}) {
     CopyQueue queue;
-    CopyWindow window(queue, {member_count, RangeId{0}}, kMiB);
+    CopyWindow window(queue, {member_count, RangeId{0}}, kMiB, {}, {.is_sole_member = member_count == 1});
     run_round_trips(window, 10, 1ms);
-    window.record_busy_time(0ms, TimePoint(0ms));
-    window.record_busy_time(99ms, TimePoint(100ms));
+    window.record_source_load({0ms}, TimePoint(0ms));
+    window.record_source_load({99ms}, TimePoint(100ms));
     EXPECT_EQ(run_round_trips(window, 30, 10ms), member_count == 1 ? kMiB : kMiB / 32);
-    window.record_busy_time(179ms, TimePoint(200ms));
+    window.record_source_load({179ms}, TimePoint(200ms));
     EXPECT_EQ(run_round_trips(window, 30, 10ms), kMiB / 32);
   }
 }

@@ -117,10 +117,19 @@ TEST_F(MapDecisionTest, AProcessOnTheDataDirectoryOfAMemberIsNoJoiner) {
   EXPECT_EQ(apply_observations({.candidates = {restarted_server}}), "2: [s1, s3] s2@2");
 }
 
-TEST_F(MapDecisionTest, TwoJoinersArePromotedTogether) {
+TEST_F(MapDecisionTest, TheFirstJoinerOfASoleMemberIsPromotedAtOnceAsTheTail) {
   start_cluster(3, 2);
   EXPECT_EQ(crash_servers({1, 3}), "2: [s2] joiners [s4, s5] s1@2 s3@2");
-  EXPECT_EQ(report_caught_up({4}), "2: [s2] joiners [s4, s5] s1@2 s3@2");
+  EXPECT_EQ(report_caught_up({4}), "3: [s2, s4] joiners [s5] s1@2 s3@2");
+  EXPECT_EQ(report_caught_up({5}), "4: [s4, s2, s5]");
+}
+
+TEST_F(MapDecisionTest, TwoJoinersArePromotedTogetherIfTheSecondIsCatchingUp) {
+  start_cluster(3, 2);
+  EXPECT_EQ(crash_servers({1, 3}), "2: [s2] joiners [s4, s5] s1@2 s3@2");
+  EXPECT_EQ(apply_observations({.reports = {{RangeId{0}, Epoch{2}, ServerId{4}, ReplicaPhase::kCaughtUp}},
+                                .catch_up_candidates = {{RangeId{0}, ServerId{5}}}}),
+            "2: [s2] joiners [s4, s5] s1@2 s3@2");
   EXPECT_EQ(report_caught_up({4, 5}), "3: [s4, s2, s5]");
 }
 
