@@ -69,3 +69,40 @@ capacity of six meanwhile, so the backlog is at least 0.3 s when the repair ends
 | Server CPU per pair, us | 78, 73, 70 | 75, 75, 74 |
 
 So 3d58bc7 also varies from 3 to 5 s. A source's [export](row-creation.md#exporting) has since become cheaper, but still costs three times as much per row as in 3d58bc7.
+
+## The roofline, and joiners as gateways
+
+**The goal is still missed, and no change was kept for it.** These runs use capacity.toml with a thread per server, at 80% of the measured capacity, on a separate 32-core EPYC virtual machine.
+Each thread's CPU time was sampled every 0.1 s. No run had a violation.
+
+Before the crashes, the servers are 70 to 79% busy. Afterwards the sole members are at 100% and the joiners at 55 to 85%. Push p99 grows to about 1 s within 1.5 s, and the backlog then drains.
+
+| Limit | Count |
+|---|---|
+| Copying first | Six copies of 268 MB cost about 3 core-seconds, at an estimated 1 ns per byte at each end. Six servers have 1.2 cores to spare, so the backlog cannot end before about 2.7 s, plus the failover. |
+| Copying only with spare time | The backlog ends early, but only if the sole members can serve the load at all. They cannot while every call sends them a message. |
+| The same with joiners as gateways | Each joiner then has a fifth of a core for three imports and one export, about 1 s of work. The repair takes about 5 s. |
+
+So 2 s needs both a longer repair and gateways on the joiners. Both were built ([patch](patches/joiner-gateways.patch), on 61ed7a5c). A joiner relays requests to the tail like a further member, and the
+tail sends the replies back, so the clients keep their groups. To **wait** means that a saturated source uses its smallest window. All but the unchanged rows promote [the first joiner at once](copy-rate.md#a-sole-members-interface).
+
+| Variant | Catch-up, s | Longest push, ms | Second member, s | Repair, s |
+|---|---|---|---|---|
+| Unchanged | 3.1, 4.7, 3.1 | 916, 1,031, 998 | 1.4 to 1.8 | 1.9, 1.8, 1.7 |
+| Joiners as gateways; no largest window, moved groups or relieved sole member | 3.3, 7.0, 2.8 | 511, 857, 322 | 1.3 to 1.6 | 3.6, 4.7, 2.7 |
+| **And all copies wait for 1.5 s** | **2.8, 2.5, 2.5** | **170, 150, 130** | 1.8 to 2.3 | 4.6, 4.9, 4.4 |
+| And afterwards keep only their minimum share | 5.9, 4.9, 4.1 | 220, 161, 267 | 1.6 to 2.6 | 5.6, 5.7, 5.5 |
+| The bold row with moved groups and relief | 4.6, 4.2, 2.9 | 774, 174, 190 | 1.7 to 3.4 | 4.9, 4.5, 5.3 |
+| A later series: unchanged | 6.1, 3.3 | 1,223, 946 | 1.4 to 2.1 | 2.2, 2.0 |
+| The patch, with moved groups and relief | 5.6, 2.2 | 542, 264 | 1.9 to 2.7 | 6.6, 3.8 |
+
+In the bold row, p99 is within 50 ms after 0.4 to 0.7 s, and exceeds it again for about 0.5 s when the first joiners are promoted. The likely cause is that each map makes 2,000 clients fetch it and resend,
+while the copies have taken all spare time. Waiting again after each map did not remove that (2.4 s, and over 6.5 s). Waiting without joiner gateways failed in three of three runs: the sole members stayed at 100%, and p99 rose to 0.15 to 2.3 s.
+
+It was not kept, because of what it costs:
+
+- The repair takes 2.5 times as long. Under overload it took 6.2 and 8.4 s instead of 1.9 and 2.0.
+- On limited links, the replies to pulls take the joiners' input, which is the bottleneck. In `limited_copy.py --scale 4 --failures 2`, training took 63% of it instead of 54%, and the repair 15.2 s instead of 12.4.
+- After one crash it gained nothing: a catch-up of 0 and 6.3 s against 0 and 3.8.
+
+The next step is to use a joiner only on the advice of a sole member whose CPU is saturated, as for shedding, and to promote joiners without a fetch by every client.

@@ -9,4 +9,5 @@
 - **Not tried:** Releasing only the memory. A rebuild would then have to read the files of a running process.
 - **Fix:** The server starts again within its process, as after a restore, once it has been blocked for 1.5 s and each of its ranges has two other
   members. To the cluster that is a crash, which keeps the files. The new server holds no former replica, so the restart cannot repeat.
+- **Replaced** by [unloading the replica](former-replicas-block-repair.md).
 - **Test:** `test_paused_server_with_two_large_ranges_rejoins_them`.
