@@ -7,6 +7,6 @@
 - **Fix:** One copy per range keeps a fifth of the server's output, and its joiner is promoted at once and feeds the other ([design](../copy-rate.md#a-sole-members-interface)). A long round trip
   is no longer believed while the link's bytes wait in the socket: the window shrinks to its share or, if the bytes are the copy's own, drains twice a second.
 - **Tests:** `SoleMember.*`, `MapDecisionTest.TheFirstJoinerOfASoleMemberIsPromotedAtOnceAsTheTail`, and in `CopyWindow`: `TheCopiesOfASoleMemberKeepAShareOfItsInterface` and `DoesNotTake*`.
-- **Result:** With half of the rows, a link limited to the traffic before the crashes, and a share of a quarter: a second member after 8.9 and 10.3 s, a third 0.2 to 0.4 s later, and a longest call of 1.1 s.
-  At half of that link, calls still took 2.6 to 3.1 s, probably because retries take the bandwidth.
+- **Result:** In three runs of the script that showed it, at 456 to 502 Mbit/s, the range had a second member after 22, 20 and 17 s, and a third 0.5 s later. The longest calls took 1.2, 1.2 and 1.3 s.
+  With a share of a quarter and a link of half the previous traffic, calls still took 2.6 to 3.1 s, probably because retries take the bandwidth.
 - **Cost:** One more epoch for each range with a sole member.
