@@ -10,6 +10,7 @@ import struct
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -327,8 +328,9 @@ def test_push_pull_is_never_older_than_a_prefetch_that_waits_for_other_ranks(ran
     def run_steps(rank):
         table, differences = ranks[rank].get_table(name), []
         for _ in range(200):
+            time.sleep(0.002 * rank)  # The prefetch usually arrives before the last push.
             prefetch = table.pull_async([0]) if rank == 0 else None
-            rows = ranks[rank].push_pull({table: ([1], [[-1.0]])}, {table: [0]})[table]
+            rows = ranks[rank].push_pull({table: ([0], [[0.0]])}, {table: [0]})[table]
             if prefetch:
                 differences.append(rows.item() - prefetch.result().item())
         return differences
