@@ -51,7 +51,15 @@ void MemoryAccount::update_budgets() {
   const uint64_t traffic_bytes =
       std::max(subtract_saturating_bytes(spare_bytes, memory_.get_log_bytes()), spare_bytes / 4);
   const uint64_t unused_bytes = subtract_saturating_bytes(traffic_bytes, memory_.get_buffer_bytes());
-  server_share_ = {.pending_bytes = std::clamp(unused_bytes / 4, traffic_bytes / 32, traffic_bytes / 8),
+  // Invariant: the queues never use the margin of copies. The blocks that they free stay cached, so that memory would
+  // be missing when two crashes make a repair take the margin within seconds.
+  const auto margin_bytes = static_cast<uint64_t>(kCopyMemoryMargin * static_cast<double>(limit_bytes));
+  const uint64_t spare_bytes_after_copies = std::max(
+      subtract_saturating_bytes(limit_bytes + usable_bytes,
+                                std::min(row_bytes + margin_bytes, std::max(row_bytes, limit_bytes + margin_bytes))),
+      headroom_bytes / 8);
+  const uint64_t max_pending_bytes = std::min(traffic_bytes, spare_bytes_after_copies) / 8;
+  server_share_ = {.pending_bytes = std::min(std::max(unused_bytes / 4, traffic_bytes / 32), max_pending_bytes),
                    .push_bytes = std::max(traffic_bytes / 4 * 3, kMinPushShareBytes)};
   thread_bytes_ = std::max<size_t>(server_share_.pending_bytes / thread_count_, kMinThreadBudgetBytes);
   partial_request_bytes_ = std::max<size_t>(traffic_bytes / 8, 2 * kMinThreadBudgetBytes);
