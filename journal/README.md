@@ -13,6 +13,7 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [Altering a table: one push, one definition](table-definitions.md)
 - [Pushes of 2 GiB: flow control, and commits without repeats](large-push-flow-control.md)
 - [One memory account, and one window per range](flow-control.md)
+- [Under overload, a client sends headers first](fragment-announcements.md)
 - [Records of past workers](worker-records.md)
 - [Short absences](short-absences.md)
 - [Copies and checkpoints that resume](resumed-copies.md)
@@ -38,6 +39,7 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [The time of a silent failover](failover-timeline.md)
 - [Failover under packet loss](packet-loss.md)
 - [Replacing a slow server](slow-servers.md)
+- [When a live server is evicted](eviction-rules.md)
 - [A slow server passes its clients to its neighbours](load-shedding.md)
 - [Catching up after a fault](catch-up.md)
 - [Names, stalled connections and the log](connections.md)
