@@ -55,3 +55,7 @@ and 23 instead of 49 in the 2 s after the power loss.
 With 4 to 16 pipelining workers, the queues fill but do not stay full, and the simulator completes 45 to 100% of the capacity in periods of 2 s, with single periods below 20%.
 The cause of most of it is the lower limit of pipelined pushes: without it, the same runs reach 89 to 91 a second before the fault instead of 62 to 69. That limit protects others from a slow worker, so it stays.
 Charging it only with the pipelined bytes, instead of all, would probably serve both. That was not built.
+
+A model-run check found that workers behind one slow link still starve a healthy one on nearly full servers of 200 MB. With 32 clients that push 12 MB over 200 Mbit/s, its push of 1 MB waits over 40 s, with or without announcements, and 3 to 4 s in 0.4.0.
+With 200 clients and small pushes it waits about 2 s, against 0.04 s. The likely cause is the order by age, which includes the discarded fragments of the slow workers.
+[A patch](patches/reservations-yield-to-payloads.patch) in which reservations displace no payload, and hold one up for only 100 ms, gave 15 and 35 s, and about 3 s for the small pushes. It was rejected.
