@@ -104,6 +104,7 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [The cost of the fixes on the standard workload](fix-costs-standard-workload.md)
 - [The cost of the lifecycle changes on the standard workload](lifecycle-costs-standard-workload.md)
 - [Performance figures from the development of 0.4.0](earlier-performance.md)
+- [0.4.0 and its successor at the limits](limits-comparison.md)
 - [Comparing 0.4.0 with 0.3.0 and 0.1.0](release-comparison.md)
 
 ## Many machines and workers

@@ -108,14 +108,21 @@ TEST(RandomRun, FixedSeedsPassAndReachEveryRareBranch) {
   }
 }
 
-TEST(RandomRun, ASeedDeterminesEveryEvent) {
-  std::vector<uint64_t> event_hashes(100);
-  for (uint64_t seed = 0; seed < event_hashes.size(); ++seed) event_hashes[seed] = run_seed(seed);
+/// The parameter is the first seed of a block. Under a sanitizer, one test of all seeds would outlast the other shards.
+class SeedBlock : public testing::TestWithParam<int> {};
+
+constexpr int kSeedsPerBlock = 10;
+INSTANTIATE_TEST_SUITE_P(RandomRun, SeedBlock, testing::Range(0, 100, kSeedsPerBlock));
+
+TEST_P(SeedBlock, ASeedDeterminesEveryEvent) {
+  const uint64_t first_seed = GetParam();
+  std::vector<uint64_t> event_hashes(kSeedsPerBlock);
+  for (size_t index = 0; index < event_hashes.size(); ++index) event_hashes[index] = run_seed(first_seed + index);
   EXPECT_NE(event_hashes[0], event_hashes[1]);
   // Another thread and the reverse order give other heap addresses.
   std::jthread([&] {
-    for (uint64_t seed = event_hashes.size(); seed-- > 0;)
-      EXPECT_EQ(run_seed(seed), event_hashes[seed]) << "seed " << seed;
+    for (size_t index = event_hashes.size(); index-- > 0;)
+      EXPECT_EQ(run_seed(first_seed + index), event_hashes[index]) << "seed " << first_seed + index;
   }).join();
 }
 
