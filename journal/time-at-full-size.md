@@ -6,6 +6,8 @@
 2. Do 64 servers take 600,000 update messages a second from 2,000 worker processes, through a crash of two neighbours, and where does the time go?
 3. Do 256 servers keep 10,000 sessions training through the loss of a zone, without false evictions? [No](many-stalled-sessions.md).
 
+Later runs are in [full-size-with-shedding.md](full-size-with-shedding.md) and [zone-loss-with-a-reserve.md](zone-loss-with-a-reserve.md).
+
 ## Method
 
 Every machine runs `benchmarks/sample_machine.py`, and `benchmarks/time_table.py` makes the tables from those samples, the servers' logs and
