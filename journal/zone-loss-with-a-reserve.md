@@ -3,7 +3,7 @@
 **Question.** Do 256 servers with a reserve keep 10,000 sessions through the loss of a zone, with no call over 2 s and no live server evicted, and are the rows right afterwards?
 One machine cannot answer it: the sessions need 2.6 million connections, and their servers about 100 cores.
 
-**Not within 2 s.** The cluster no longer collapses: 96% of the steps completed, and no live server was evicted during the training. But the loss delayed calls by 3.6 s on the typical worker machine,
+**Not within 2 s.** The cluster no longer collapses: 94% of the steps completed, and no live server was evicted during the training. But the loss delayed calls by 3.6 s on the typical worker machine,
 and 11 of the 56 had calls of over 10 s. **The rows are again unchecked,** and the final code was not measured: see [below](#what-was-not-measured).
 
 ## Runs
@@ -15,8 +15,8 @@ Each row is one run, on other [hosts](time-at-full-size.md#method).
 | Code | Cluster; failure timeout | Before the loss | After it | Live servers evicted |
 |---|---|---|---|---|
 | 1744d7e5 | 2 spares, three zones; default | About half of the steps at one machine, up to 14 s late | No better | Over 30 before the loss, 22 or more of them without load |
-| With changes 1 to 3 | The reserve; 500 ms | All steps; p50 50 ms, p99 210 ms at best. One worker machine collapsed | **A collapse:** 100 to 150 steps a second until the end | 4 during the training |
-| 2da8aaf5 with changes 1 to 5 | The same, without the 4 slowest worker machines | 1,246 steps a second; push p50 207 ms, p99 3,763 ms | All steps again after 8 s | None during the training; 2 before and 2 after it, as slow |
+| With changes 1 to 3 | The reserve; 500 ms | All steps; p50 50 ms, p99 210 ms at best. One worker machine collapsed | **A collapse:** 70 to 130 steps a second until the end | 4 during the training |
+| 2da8aaf5 with changes 1 to 5 | The same, without the 4 slowest worker machines | 1,246 steps a second; push p50 207 ms, p99 3,763 ms | The typical machine caught up within 8 s | None during the training; 2 before and 2 after it, as slow |
 
 The last row also has [paced links](link-pacing.md), the retransmission timeout of 200 ms and the new [eviction rules](eviction-rules.md), but no shedding. Its hosts were noisier than those of the second row (9% stolen from the typical server, against 1%).
 No change was measured alone.
@@ -33,7 +33,7 @@ The zone lost power at 36 s of 56. Shares are in % of the cores: computing / ker
 | Failover | 0.6 | The failure timeout and one call | 3.5 | 25.5 | 25.8 | 6 / 6 / 29 / 0 / 14 / 45 | 13 / 8 / 34 / 0 / 13 / 32 | The evictions took 0.7 to 1.3 s. Then saturated worker machines, whose calls were still pending at the end |
 | Repair (192 copies) | 1.9 | The timeout, the wait for a former member and 5 MB | 2.2 | 2.5 | 7.3 | 6 / 5 / 28 / 0 / 13 / 48 | 19 / 8 / 36 / 0 / 14 / 23 | Not determined |
 
-| Pushes (limit: 6 ms) | Per second | p50 | p99 | Longest | Over 2 s | Stolen from the typical; the worst server, % |
+| Pushes (limit: 6 ms), with those still pending at the end | Per second | p50 | p99 | Longest | Over 2 s | Stolen from the typical; the worst server, % |
 |---|---|---|---|---|---|---|
 | Whole run | 1,200 | 252 | 20,397 | 41,853 | 5,793 of 67,000 | 9; 69 |
 | Before the loss | 1,246 | 207 | 3,763 | 41,853 | 641 | 9; 69 |
