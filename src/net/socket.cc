@@ -21,10 +21,7 @@ namespace {
 
 // These only reclaim the idle connections of dead machines. Failure detection has its own, much shorter timeouts.
 constexpr int kKeepaliveIdleSeconds = 30;
-/// Linux fires distant timers in batches. A machine with 60,000 idle connections drops part of such a burst of probes,
-/// and with equal intervals the same part of each repetition. The interval therefore varies with the descriptor.
-constexpr int kMinKeepaliveIntervalSeconds = 4;
-constexpr int kKeepaliveIntervalCount = 7;
+constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kUserTimeoutMilliseconds = 60'000;
 
 constexpr int kTcpRtoMinUsOption = 45;                  // TCP_RTO_MIN_US. Kernels before 6.15 refuse it.
@@ -60,7 +57,7 @@ void enable_keepalive(int descriptor) {
   };
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, kMinKeepaliveIntervalSeconds + descriptor % kKeepaliveIntervalCount);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMilliseconds);
 }
 
