@@ -112,6 +112,8 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [Where the time goes at full size](time-at-full-size.md)
 - [Runs on separate machines](separate-machines.md)
 - [256 servers and 10,000 sessions on separate machines](many-stalled-sessions.md)
+- [64 servers and 2,000 workers, with paced links and shedding](full-size-with-shedding.md)
+- [The loss of a zone with a reserve](zone-loss-with-a-reserve.md)
 - [One connection per server](one-connection-per-server.md)
 - [Thousands of stalled workers](retry-budgets.md)
 - [One session per machine](shared-sessions.md)
