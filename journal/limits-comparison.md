@@ -26,3 +26,23 @@ The host withheld 34, 14 and 48 CPU seconds from the runs of 0.4.0, and 6, 14 an
 | | Push p50, ms | 2.2, 1.9, 2.1 | 4.3, 4.4, 4.4 | The cost of [pacing](link-pacing.md) |
 | One worker | Pull p50, us | 359, 331, 367 | 372, 325, 315 | Met |
 | 48 workers, closed loop | Steps in 3 s | 35,674, 39,407, 33,164 | 35,324, 40,887, 40,022 | Met |
+
+## Two crashes again, with d7e3d091
+
+That commit adds the sole member's [share for its copies](copy-rate.md). The machine was another one, on which 0.4.0's capacity was a step every 165 ms, and the host withheld under 1 CPU second per run.
+Temporary switches turned single changes off. No run had a violation.
+
+| | Until p99 is within 50 ms, s | Longest call, ms |
+|---|---|---|
+| 0.4.0 | 4.9, 3.4, 4.2 | 1,735, 1,093, 1,112 |
+| d7e3d091 | 4.8, 5.2, 4.4 | 1,297, 1,144, 1,279 |
+| The pace ignores the path's queue | 5.6, 5.9, 6.2 | 1,266, 1,565, 1,121 |
+| No pacing | 5.9, 4.3, 3.8 | 1,503, 1,094, 1,109 |
+| No shedding | 5.2, 4.8, 4.2 | 1,157, 1,197, 1,259 |
+| Neither | 5.2, 4.3, 4.4 | 1,376, 953, 1,235 |
+
+The median is 14% above that of 0.4.0, not twice as high. Turning off pacing or shedding changes it by less than the runs vary. The commit, the machine and the load all differ from the first table, so
+this does not show that the doubling is gone, and its cause is unknown.
+
+The longer calls at 8,000 packets a second were not examined either. The one eviction instead of three suggests that the managers now wait longer for a server that sheds, although only its eviction ends
+[the collapse](link-pacing.md#8000-packets-a-second-missed). That case was not repeated after 2fcec7ec.

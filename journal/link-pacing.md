@@ -73,7 +73,7 @@ No timeout helps while the server lacks packets, so its clients have to move. Wh
 
 With shedding, the first slow server moves its clients within 0.5 s, and p99 in that second is 30 to 42 ms. The limit then moves to its neighbour, which by then has about 1.3 times its share of clients, or 8,200 packets
 without any link. The advice needs a step of 200 ms to reach each client, and the queue's round trip passes 44 ms before that. Each of some 500 stalled connections then sends up to ten copies, and gets as many ACKs.
-The server is evicted after 2.5 s, and that ends it.
+The server is evicted after 2.5 s, and that ends it. With the managers' later rules, p99 was [5.8 s](limits-comparison.md).
 
 | Shortest timeout, ms | Push p99 at 8,000, ms | At 1% loss (0.4.0: 81) |
 |---|---|---|
