@@ -123,7 +123,8 @@ run_sanitizer_tests() {
     GTEST_FILTER+=':PlacementHistory.TheSharesAreEvenAfterAnyHistory'
     # UBSan opens a pipe to probe an object's vptr, so without a free descriptor it reports every vptr as invalid.
     [[ $preset != asan ]] || GTEST_FILTER+=':Supervisor.*WithoutAFreeDescriptor'
-    run_ctest "$preset" tests --exclude-regex simulation_test "${@:2}"
+    # The group asan-simulation has the simulator's tests and the seeded bugs, which use one thread.
+    run_ctest "$preset" tests --exclude-regex 'simulation_test|^seeded_' "${@:2}"
     (($# > 1)) || PATH=$build_directory/bin:$PATH run_pytest_workers "$root/tests/cluster" -m sanitized
   )
   rmdir "$report_directory" 2>/dev/null || exit_with_error "$preset wrote reports to $report_directory"

@@ -270,8 +270,9 @@ void VirtualNetwork::serve_ingress_queue(const Host& host) {
     packet.unreceived_bytes -= part_bytes;
   }
   if (byte_count > 0) socket.loop->request_iteration(scheduler_.get_time());
-  const auto duration =
-      std::chrono::duration_cast<Duration>(static_cast<double>(byte_count) / host.ingress_bytes_per_s * 1s);
+  // The limit may have been lifted while packets were queued.
+  const double duration_s = host.ingress_bytes_per_s > 0 ? byte_count / host.ingress_bytes_per_s : 0;
+  const auto duration = std::chrono::duration_cast<Duration>(duration_s * 1s);
   scheduler_.schedule_task(duration, [this, &host, &queue, connection] {
     queue.pop_front();
     const auto& packets = get_socket(connection).incoming_packets;
