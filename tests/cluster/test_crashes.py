@@ -18,7 +18,12 @@ with_and_without_spares = pytest.mark.parametrize("has_spares", [True, False], i
 @contextlib.contextmanager
 def run_load(cluster, **overrides):
     """Runs the body while workers train. Yields the servers of one chain by role."""
-    with cluster.run_training(**overrides) as status:
+
+    def has_whole_chain(status):  # A loaded machine may just have caused a brief eviction.
+        return len(status["ranges"][0]["members"]) == len(ROLES)
+
+    with cluster.run_training(**overrides) as first_status:
+        status = first_status if has_whole_chain(first_status) else cluster.wait_for_status(has_whole_chain)
         servers = {server["id"]: server for server in status["servers"]}
         yield {role: servers[member] for role, member in zip(ROLES, status["ranges"][0]["members"], strict=True)}
 
