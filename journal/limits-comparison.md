@@ -46,3 +46,19 @@ this does not show that the doubling is gone, and its cause is unknown.
 
 The longer calls at 8,000 packets a second were not examined either. The one eviction instead of three suggests that the managers now wait longer for a server that sheds, although only its eviction ends
 [the collapse](link-pacing.md#8000-packets-a-second-missed). That case was not repeated after 2fcec7ec.
+
+## Repairs over limited links, with 640ddf3d
+
+`limited_copy.py --scale 4 --failures 2`, three alternating runs. No run had a violation, and all steps completed.
+
+| | 0.4.0 | 640ddf3d |
+|---|---|---|
+| Push p99, ms | 36, 35, 35 | **70, 230, 1,656** |
+| Longest push, ms | 80, 78, 107 | 162, 399, 2,293 |
+| Repair, s | 11.1, 11.1, 11.1 | 11.9, 12.0, 15.3 |
+| CPU seconds that the host withheld, with the case below | 0.5, 0.8, 43 | 0.7, 253, 64 |
+
+**This is a regression, and it is open.** The host disturbed the last two runs of the new code, but the undisturbed one has twice the p99, and 0.4.0 kept its p99 under a similar disturbance.
+The likely cause is the [share for a sole member's copies](copy-rate.md), whose earlier forms did the same. It was not isolated.
+
+Each run then started `crash_near_capacity.py`, which searched each build's own capacity. Three of the six were cut off after 100 s. In the others, p99 was within 50 ms again after 6.3 and 3.7 s with 0.4.0, and after 5.8 s with 640ddf3d.
