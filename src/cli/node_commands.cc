@@ -112,6 +112,8 @@ void add_server_command(CLI::App& app) {
                      "Address at which other machines reach this server (default: --listen, or HOSTNAME:7110)");
   command.add_option("--metrics-port", options.metrics_port, "Port of /metrics (default: a free one)")
       ->type_name("PORT");
+  command.add_flag("--training-metrics", options.shows_training_metrics,
+                   "Show table names, worker ids and reported values on that port, which has no authentication");
   command.add_option("--name", options.name, "Name in status and logs (default: the advertised address)");
   command.add_option("--failure-domain", options.failure_domain,
                      "Label, such as a rack, that a range's replicas avoid sharing (default: the advertised host)");

@@ -1,5 +1,6 @@
 #include "server/server_metrics.h"
 
+#include <algorithm>
 #include <functional>
 #include <map>
 
@@ -67,6 +68,11 @@ void add_latency_metrics(MetricWriter& writer, const std::vector<ServerThreadSam
                        sum_threads(threads, &ServerThreadSample::disk_latencies));
 }
 
+void remove_training_details(ServerThreadSample& thread) {
+  thread.workers.clear();                                      // Their ids, steps, reported values and gradient norms.
+  for (auto& [id, table] : thread.tables) table.name.clear();  // To Prometheus, an empty label is none.
+}
+
 }  // namespace
 
 ServerThreadSample start_thread_sample(const ServerNode& node) {
@@ -111,7 +117,9 @@ void DiscardCounters::convert_sample(ServerThreadSample& sample) {
   }
 }
 
-std::string format_server_metrics(const std::vector<ServerThreadSample>& threads, uint64_t reserved_disk_bytes) {
+std::string format_server_metrics(std::vector<ServerThreadSample> threads, uint64_t reserved_disk_bytes,
+                                  bool shows_training) {
+  if (!shows_training) std::ranges::for_each(threads, remove_training_details);
   MetricWriter writer;
   writer.add_process_metrics();
   const ServerHeartbeat& process = threads.front().heartbeat;

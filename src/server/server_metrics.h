@@ -58,6 +58,9 @@ class DiscardCounters {
 };
 
 /// Returns a server's /metrics page. `threads` is not empty.
-std::string format_server_metrics(const std::vector<ServerThreadSample>& threads, uint64_t reserved_disk_bytes);
+/// Anybody can read the page. So unless `shows_training`, it has no name that a worker chose and no value from the
+/// training, and one sample covers all tables.
+std::string format_server_metrics(std::vector<ServerThreadSample> threads, uint64_t reserved_disk_bytes,
+                                  bool shows_training);
 
 }  // namespace chainps

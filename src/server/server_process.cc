@@ -329,7 +329,8 @@ class ServerProcess::State {
       }
       discard_counters_[sample.heartbeat.thread_index].convert_sample(sample);
     }
-    return format_server_metrics(samples, capacity_->get_save_bytes());
+    return format_server_metrics(std::move(samples), capacity_->get_save_bytes(),
+                                 successor_options_.shows_training_metrics);
   }
 
   std::mutex metrics_mutex_;

@@ -15,13 +15,14 @@ namespace chainps {
 
 struct ServerOptions {
   ClusterFile cluster;
-  std::string name;                // Empty: the advertised address.
-  std::string listen_address;      // Empty: derived from the advertised address.
-  std::string advertised_address;  // Empty: the listen address or, without one, the host name.
-  std::string failure_domain;      // Empty: the advertised host.
-  uint16_t metrics_port = 0;       // 0: a free port.
-  uint32_t thread_count = 0;       // 0: by the machine's cores.
-  size_t memory_limit_bytes = 0;   // Of rows and indexes. 0: 80% of the machine's memory.
+  std::string name;                     // Empty: the advertised address.
+  std::string listen_address;           // Empty: derived from the advertised address.
+  std::string advertised_address;       // Empty: the listen address or, without one, the host name.
+  std::string failure_domain;           // Empty: the advertised host.
+  uint16_t metrics_port = 0;            // 0: a free port.
+  bool shows_training_metrics = false;  // See format_server_metrics().
+  uint32_t thread_count = 0;            // 0: by the machine's cores.
+  size_t memory_limit_bytes = 0;        // Of rows and indexes. 0: 80% of the machine's memory.
   CapacityOptions capacity;
   bool is_spare = false;
   std::string data_directory;                     // Empty: the name, under the cluster's servers_directory.

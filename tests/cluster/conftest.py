@@ -65,6 +65,12 @@ def start_process(tmp_path):
 
 
 @pytest.fixture
+def training_metrics(monkeypatch):
+    """Servers that start later show table names, worker ids and reported values on their metrics ports."""
+    monkeypatch.setenv("CHAINPS_SERVER_TRAINING_METRICS", "true")
+
+
+@pytest.fixture
 def reserve_ports():
     """Reserves consecutive loopback ports with sockets that are bound but do not listen, and returns the first."""
     with contextlib.ExitStack() as stack:

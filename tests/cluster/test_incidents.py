@@ -74,7 +74,7 @@ def test_crash_is_listed_after_the_restart(cluster):
     assert "its port refuses" in wait_for_ended_failure(cluster, "server-2", "crashed")["reason"]
 
 
-def test_servers_export_the_steps_and_latencies_of_workers(cluster):
+def test_servers_export_the_steps_and_latencies_of_workers(cluster, training_metrics):
     cluster.start()
     step_metric = r'chainps_worker_last_step{worker="a\"} 1\nb"}'
     server_names = list_servers(cluster.get_status(), "serving")
@@ -106,15 +106,20 @@ def test_servers_export_the_steps_and_latencies_of_workers(cluster):
     assert count_slow_samples(cluster, "chainps_worker_push_seconds") >= 1
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="no setting hides them yet")
-def test_metrics_show_no_worker_id_by_default(cluster):
+def test_metrics_show_nothing_of_the_training_by_default(cluster):
     cluster.start()
-    with chainps.connect(cluster.file, worker_id="private") as client:
-        table = client.create_table("item", 1)
+    with chainps.connect(cluster.file, worker_id="private-worker") as client:
+        tables = [client.create_table(f"private-{index}", 1) for index in range(2)]
 
         def push_and_count_reported_pushes():
-            table.push([1], [[1]])
+            client.report_metrics(private_loss=0.5)
+            client.push({table: ([1], [[1]]) for table in tables})
             return sum_server_samples(cluster, "chainps_worker_push_seconds_count")
 
         wait_until(push_and_count_reported_pushes)
-        assert sum_server_samples(cluster, 'chainps_worker_last_step{worker="private"}') == 0
+        wait_until(lambda: sum_server_samples(cluster, 'chainps_table_rows{table=""}') == 3 * len(tables))
+        status = cluster.get_status()
+        names = [
+            name for node in status["servers"] + status["managers"] for name in read_metrics(node["metrics_address"])
+        ]
+    assert [name for name in names if "private" in name or "gradient_norm" in name] == []

@@ -41,7 +41,7 @@ def test_metrics_count_rows_and_replies(cluster):
     assert manager['chainps_servers{state="serving"}'] == 3
 
 
-def test_metrics_show_the_memory_of_each_table(cluster):
+def test_metrics_show_the_memory_of_each_table(cluster, training_metrics):
     cluster.start("--threads", 2)
     with chainps.connect(cluster.file) as client:
         client.create_table('a "b"\n', 4).push(np.arange(1000), np.ones((1000, 4), np.float32))
@@ -115,7 +115,7 @@ def test_each_alert_fires_only_on_its_condition(tmp_path, alert, changes):
 
 
 @pytest.fixture
-def has_result(cluster, tmp_path, start_process, reserve_ports):
+def has_result(cluster, tmp_path, start_process, reserve_ports, training_metrics):
     """Starts the cluster and a Prometheus, and evaluates queries there."""
     cluster.start("--checkpoint-interval", 1)
     configuration = (DEPLOY_DIRECTORY / "prometheus.yml").read_text().replace("5s", "1s")

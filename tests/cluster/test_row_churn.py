@@ -7,7 +7,7 @@ from harness import read_metrics, wait_until
 import chainps
 
 
-def test_status_and_metrics_show_refused_and_discarded_rows(cluster):
+def test_status_and_metrics_show_refused_and_discarded_rows(cluster, training_metrics):
     cluster.start("--memory-limit", 32 << 20, ranges=3)
     metrics_address = cluster.get_status()["servers"][0]["metrics_address"]
 
@@ -46,7 +46,7 @@ def test_status_and_metrics_show_refused_and_discarded_rows(cluster):
     cluster.wait_for_status(lambda status: status["healthy"])
 
 
-def test_max_row_count_bounds_the_ids_that_await_admission(cluster):
+def test_max_row_count_bounds_the_ids_that_await_admission(cluster, training_metrics):
     cluster.start("--threads", 1, "--memory-limit", "8MiB", ranges=1)
     metrics_addresses = [server["metrics_address"] for server in cluster.get_status()["servers"]]
 

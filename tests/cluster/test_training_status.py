@@ -41,7 +41,7 @@ def test_status_shows_tables_workers_and_their_metrics(cluster):
     assert "trainer?0" in text and "GRADIENT_NORM" in text
 
 
-def test_metrics_count_the_rows_of_each_table(cluster):
+def test_metrics_count_the_rows_of_each_table(cluster, training_metrics):
     cluster.start()
     with chainps.connect(cluster.file) as client:
         table = client.create_table("item", 2)

@@ -30,7 +30,7 @@ TEST_F(ServerMetricsTest, ShowsTheShareOfShedClients) {
   start_server(1);
   ServerThreadSample sample = start_thread_sample(*node_);
   sample.heartbeat.load.shed_percent = 25;
-  EXPECT_THAT(format_server_metrics({sample}, 0),
+  EXPECT_THAT(format_server_metrics({sample}, 0, false),
               testing::HasSubstr("chainps_server_shed_clients_ratio{thread=\"0\"} 0.25\n"));
 }
 
