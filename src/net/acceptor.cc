@@ -16,6 +16,8 @@ constexpr size_t kMaxAcceptsPerIteration = 16;  // The other acceptors get their
 constexpr size_t kMaxWorkerEventsPerIteration = 4;
 constexpr Duration kOverloadPause = 20ms;
 constexpr Duration kOverloadHandshakeTimeout = 1s;
+/// A peer has this long for its proof even if all slots are taken, so that a burst of workers does not evict itself.
+constexpr Duration kMinProofTimeout = 250ms;
 
 }  // namespace
 
@@ -54,9 +56,11 @@ void Acceptor::run() {
   }
 }
 
+// Invariant: peers without the secret keep nobody out. Their handshakes yield their slots, and refuse no worker.
 void Acceptor::accept_connections() {
   for (size_t count = 0; count < kMaxAcceptsPerIteration; ++count) {
-    if (handshakes_.size() >= options_.max_handshake_count) {
+    if (handshakes_.size() >= options_.max_handshake_count &&
+        !handshakes_.evict_unauthenticated_handshake(kMinProofTimeout)) {
       pause_accepting(fmt::format("{} handshakes are unfinished", handshakes_.size()));
       return;
     }
@@ -70,7 +74,8 @@ void Acceptor::accept_connections() {
     const int free_count = descriptor_limit - socket.get_descriptor();
     const int reserved_count = get_reserved_descriptor_count(descriptor_limit);
     WorkerRefusal refusal = WorkerRefusal::kNone;
-    if (handshakes_.size() >= options_.max_handshake_count / 4 * 3) refusal = WorkerRefusal::kTooManyHandshakes;
+    const size_t authenticated_count = handshakes_.size() - handshakes_.count_unauthenticated_handshakes();
+    if (authenticated_count >= options_.max_handshake_count / 4 * 3) refusal = WorkerRefusal::kTooManyHandshakes;
     if (free_count <= reserved_count) refusal = WorkerRefusal::kNoDescriptors;
     handshakes_.add_handshake(
         Handshake(std::move(socket), ConnectionRole::kAcceptor, options_.credentials, {options_.server}, refusal),

@@ -7,6 +7,7 @@ uint64_t HandshakePool::add_handshake(Handshake handshake, Callback callback) {
   const int descriptor = handshake.get_channel().socket.get_descriptor();
   const bool is_connected = handshake.is_connected();
   entries_.emplace(token, Entry{std::move(handshake), std::move(callback), TimePoint::clock::now()});
+  unauthenticated_tokens_.insert(token);
   if (!poller_.add_descriptor(descriptor, token)) {
     const ConnectionFailure failure(CloseReason::kBroken, "epoll cannot watch another socket");
     finish_handshake(token, &failure);
@@ -33,7 +34,14 @@ void HandshakePool::handle_event(uint64_t token) {
   Handshake& handshake = entry->second.handshake;
   if (!handshake.is_connected()) poller_.set_events(handshake.get_channel().socket.get_descriptor(), token, EPOLLIN);
   try {
-    if (!handshake.advance()) return;
+    if (!handshake.advance()) {
+      if (handshake.is_peer_authenticated()) {
+        unauthenticated_tokens_.erase(token);
+      } else {
+        unauthenticated_tokens_.insert(token);
+      }
+      return;
+    }
   } catch (const ConnectionFailure& failure) {
     finish_handshake(token, &failure);
     return;
@@ -49,6 +57,7 @@ void HandshakePool::handle_event_by_priority(const epoll_event& event) {
   if (!entry->second.handshake.is_peer_worker() || event.events != EPOLLIN) return handle_event(token);
   poller_.set_events(entry->second.handshake.get_channel().socket.get_descriptor(), token, 0);
   queued_tokens_.push_back(token);
+  unauthenticated_tokens_.erase(token);
 }
 
 bool HandshakePool::handle_queued_events(size_t max_count) {
@@ -70,12 +79,22 @@ void HandshakePool::expire_handshakes(TimePoint now, Duration timeout) {
   }
 }
 
+bool HandshakePool::evict_unauthenticated_handshake(Duration min_age) {
+  if (unauthenticated_tokens_.empty()) return false;
+  const uint64_t token = *unauthenticated_tokens_.begin();
+  if (entries_.at(token).start_time + min_age > TimePoint::clock::now()) return false;
+  const ConnectionFailure failure(CloseReason::kBroken, "the peer sent no proof before its slot was needed");
+  finish_handshake(token, &failure);
+  return true;
+}
+
 TimePoint HandshakePool::get_next_deadline() const {
   return entries_.empty() ? TimePoint::max() : entries_.begin()->second.start_time + kTimeout;
 }
 
 HandshakePool::Entry HandshakePool::take_entry(uint64_t token) {
   Entry entry = std::move(entries_.extract(token).mapped());
+  unauthenticated_tokens_.erase(token);
   poller_.remove_descriptor(entry.handshake.get_channel().socket.get_descriptor());
   return entry;
 }

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "net/handshake.h"
 #include "net/poller.h"
@@ -35,9 +36,13 @@ class HandshakePool {
   bool handle_queued_events(size_t max_count);
 
   void expire_handshakes(TimePoint now, Duration timeout = kTimeout);
+  /// Fails the oldest handshake that awaits its peer's proof, unless it is younger than `min_age`. Returns whether it
+  /// did.
+  bool evict_unauthenticated_handshake(Duration min_age);
 
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] size_t size() const { return entries_.size(); }
+  [[nodiscard]] size_t count_unauthenticated_handshakes() const { return unauthenticated_tokens_.size(); }
 
  private:
   struct Entry {
@@ -50,8 +55,9 @@ class HandshakePool {
   void finish_handshake(uint64_t token, const ConnectionFailure* failure);
 
   Poller& poller_;
-  std::map<uint64_t, Entry> entries_;   // By token, and therefore by start time.
-  std::deque<uint64_t> queued_tokens_;  // The poller reports no input for them.
+  std::map<uint64_t, Entry> entries_;          // By token, and therefore by start time.
+  std::deque<uint64_t> queued_tokens_;         // The poller reports no input for them.
+  std::set<uint64_t> unauthenticated_tokens_;  // Await the peer's proof. A queued token awaits this thread instead.
   uint64_t next_token_ = kFirstToken;
 };
 

@@ -1,11 +1,14 @@
 #include "net/listener.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 namespace chainps {
 namespace {
 
 constexpr size_t kMaxAcceptorCount = 8;
+constexpr size_t kMinHandshakes = 64;
 constexpr size_t kMaxHandshakes = 4096;
 constexpr int kListenerCloseRank = 4;
 constexpr int kLivenessCloseRank = 32;
@@ -23,11 +26,13 @@ void Listener::start(std::vector<Target> targets, ServerId server) {
   targets_ = std::move(targets);
   // A TLS handshake costs as much as several steps, and all workers of a job connect at once.
   while (acceptors_.size() < std::min(targets_.size(), kMaxAcceptorCount)) acceptors_.emplace_back(socket_);
+  // Peers without the secret must not take the descriptors that workers need.
+  const size_t max_handshake_count = std::clamp<size_t>(getdtablesize() / 4, kMinHandshakes, kMaxHandshakes);
   for (Acceptor& acceptor : acceptors_) {
     acceptor.start({.address = get_address(),
                     .credentials = credentials_,
                     .server = server,
-                    .max_handshake_count = kMaxHandshakes / acceptors_.size(),
+                    .max_handshake_count = max_handshake_count / acceptors_.size(),
                     .dispatch_connection = std::bind_front(&Listener::dispatch_connection, this)});
   }
 }

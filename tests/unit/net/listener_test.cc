@@ -112,6 +112,24 @@ TEST_F(ListenerTest, WorkersLeaveDescriptorsForOtherPeers) {
   raise_descriptor_limit();
 }
 
+TEST_F(ListenerTest, IdleConnectionsWithoutTheSecretKeepNoWorkerOut) {
+  raise_descriptor_limit();
+  const Endpoint endpoint = start_listener(credentials);
+  EventLoop worker_loop({.secret = credentials.secret, .is_worker = true});
+  RecordingHandler worker;
+  std::vector<Socket> idle_sockets;
+  for (const size_t idle_count : {3500, 4500}) {  // Most of the slots, and more than all.
+    while (idle_sockets.size() < idle_count) idle_sockets.push_back(connect_raw_socket(endpoint));
+    const size_t expected_count = server.connections.size() + 1;
+    worker_loop.open_connection(endpoint, worker);
+    run_until([&] {
+      worker_loop.run_iteration(0s);
+      return !worker.close_reasons.empty() || server.connections.size() == expected_count;
+    });
+    EXPECT_TRUE(worker.close_reasons.empty()) << idle_count;
+  }
+}
+
 TEST_F(ListenerTest, RecoversFromDescriptorExhaustion) {
   Listener delayed("127.0.0.1:0", credentials);
   const Endpoint endpoint{delayed.get_address()};
