@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple, Self
 
 from chainps._push_window import STEPS_PER_BATCH, STEPS_PER_PUSH, AppliedOffsets
+from chainps.errors import InvalidArgumentError
 
 
 class Slot(NamedTuple):
@@ -125,8 +126,11 @@ class JobRecord:
     @classmethod
     def decode(cls, content: bytes) -> Self:
         """Ignores the fields that only earlier releases have."""
-        fields = {key: value for key, value in json.loads(content).items() if key in cls.__dataclass_fields__}
-        fields["schedules"] = [Schedule(**schedule) for schedule in fields["schedules"]]
+        try:
+            fields = {key: value for key, value in json.loads(content).items() if key in cls.__dataclass_fields__}
+            fields["schedules"] = [Schedule(**schedule) for schedule in fields["schedules"]]
+        except (AttributeError, KeyError, RecursionError, TypeError, ValueError) as error:
+            raise InvalidArgumentError(f"the saved record of a job is damaged: {error!r:.200}") from None
         return cls(**fields)
 
     def encode(self) -> bytes:

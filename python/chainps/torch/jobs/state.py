@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import io
-import pickle
+import zipfile
 import zlib
 from collections.abc import Mapping
 from typing import Any
@@ -35,10 +35,15 @@ def encode_state(states: Mapping[str, Any]) -> bytes:
 
 def decode_state(content: bytes) -> dict[str, Any]:
     try:
+        with zipfile.ZipFile(io.BytesIO(content)) as archive:  # torch.save compresses nothing.
+            if (byte_count := sum(entry.file_size for entry in archive.infolist())) > len(content):
+                raise ValueError(f"an archive of {len(content)} bytes claims to hold {byte_count}")
         with _allow_numpy_globals():  # Any worker can write to the table, so loading it must not run other code.
             return dict(torch.load(io.BytesIO(content), map_location="cpu", weights_only=True))
-    except (pickle.UnpicklingError, RuntimeError) as error:  # The latter is for a damaged archive.
-        raise InvalidArgumentError(f"each state_dict() of objects must hold tensors and plain data: {error}") from None
+    except Exception as error:  # A damaged pickle raises whatever the constructors that it calls do.
+        raise InvalidArgumentError(
+            f"a job's state is damaged, or a state_dict() of objects does not hold only tensors and plain data: {error}"
+        ) from None
 
 
 def compute_checksum(value: Any, checksum: int = 0) -> int:
