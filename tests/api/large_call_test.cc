@@ -32,6 +32,7 @@ TEST_F(LargeCallTest, ALargePushOfWideRowsEvictsNobody) { check_push_and_pull(25
 
 // These need about 20 GiB of memory. `./dev test large` runs them.
 TEST_F(LargeCallTest, DISABLED_TheLargestPushEvictsNobody) { check_push_and_pull(kMaxPushBytes, 128); }
+TEST_F(LargeCallTest, DISABLED_TheLargestPushOfNarrowRowsEvictsNobody) { check_push_and_pull(kMaxPushBytes, 1); }
 
 TEST_F(LargeCallTest, DISABLED_ACopyOfMoreThan4GiBIsComplete) {
   constexpr uint32_t kWideDim = 1024;

@@ -305,7 +305,9 @@ def test_server_that_crashes_during_a_partition_of_the_managers_is_replaced(name
     assert run_trainer(cluster, 5) == 10
 
 
-def test_server_is_replaced_after_an_election_in_an_etcd_with_one_name(namespace_cluster):
+# Of six servers, four voters remain if a busy machine causes evictions.
+@pytest.mark.parametrize(("server_count", "timeout_s"), [(6, 60), pytest.param(4, 15, marks=pytest.mark.large)])
+def test_server_is_replaced_after_an_election_in_an_etcd_with_one_name(namespace_cluster, server_count, timeout_s):
     cluster = namespace_cluster
     hosts = [cluster.network.add_host(f"etcd-{index}") for index in range(3)]
     members = ",".join(f"{host.name}=http://{host.address}:2380" for host in hosts)
@@ -316,12 +318,12 @@ def test_server_is_replaced_after_an_election_in_an_etcd_with_one_name(namespace
         host.start_process("etcd", *(f"--{key}={value}" for key, value in options.items()), log_name=host.name)
     leader = wait_until(lambda: next(filter(is_etcd_leader, hosts), None))
     cluster.network.name_server.records["etcd"] = [leader.address]
-    cluster.configure_nodes("--etcd", "http://etcd:2379", servers=6, thread_count=1)
+    cluster.configure_nodes("--etcd", "http://etcd:2379", servers=server_count, thread_count=1)
     cluster.start_nodes(*cluster.node_commands)
     cluster.wait_for_status(lambda status: status["healthy"])
     cluster.network.name_server.records["etcd"] = [host.address for host in hosts]
     cluster.network.power_off_hosts(leader.name, "server-0")
-    assert run_trainer(cluster, 5, timeout=60) == 5
+    assert run_trainer(cluster, 5, timeout=timeout_s) == 5
 
 
 @contextlib.contextmanager

@@ -105,6 +105,21 @@ def test_up_names_the_external_servers_that_it_waits_for(cluster, start_process,
     assert push_row(cluster) == 2
 
 
+def test_up_serves_without_one_external_server_of_four_or_names_it(cluster, start_process, start_servers):
+    cluster.start("--threads", 1, ranges=4)
+    (server,) = start_servers()
+    wait_for_ring(cluster, 4)
+    push_row(cluster)
+    cluster.stop()
+    server.wait(TIMEOUT_S)
+    up = start_process("chainps", "up", "--data-dir", cluster.data_directory)
+    output = wait_until(up.log_file.read_text, lambda text: "is serving" in text or "external-0" in text)
+    if "is serving" not in output:
+        start_servers()
+    wait_until_serving(up)
+    assert push_row(cluster) == 2
+
+
 def test_up_continues_with_an_external_server_beside_its_own(cluster, start_process, start_servers):
     cluster.start("--threads", 1, ranges=4)
     (server,) = start_servers()

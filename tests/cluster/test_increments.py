@@ -51,6 +51,27 @@ def test_a_chain_is_small_restores_exactly_and_needs_its_parents(cluster, tmp_pa
     assert "the catalog has no checkpoint" in get_error(*command, chain / "other")
 
 
+def test_increments_restore_exactly_across_failovers(cluster, tmp_path):
+    cluster.start(servers=4, ranges=4)
+    random = np.random.default_rng(0)
+    with chainps.connect(cluster.file) as client:
+        table = client.create_table("item", 16, chainps.Adagrad())
+        table.push(IDS, random.random((len(IDS), 16), np.float32))
+        client.save_checkpoint(tmp_path / "0")
+        for index, action in enumerate(["kill", "restart"], start=1):
+            for is_after_action in (False, True):
+                if is_after_action:
+                    cluster.control_nodes(action, "server-0")
+                ids = random.choice(IDS, len(IDS) // 100, replace=False)
+                table.push(ids[100:], random.random((len(ids) - 100, 16), np.float32))
+                client.delete_rows({table: ids[:100]})
+            cluster.wait_for_status(lambda status: status["healthy"] and status["settled"])
+            client.save_checkpoint(tmp_path / str(index), parent=tmp_path / str(index - 1))
+    expected = read_table(cluster)
+    cluster.run_command("restore", tmp_path / "2")
+    assert (read_table(cluster) == expected).all()
+
+
 @pytest.mark.parametrize("damaged_name", ["parent", "grandparent"])
 def test_increment_on_a_damaged_ancestor_is_refused(cluster, tmp_path, damaged_name):
     cluster.start("--replicas", 1, servers=1, ranges=2)

@@ -6,6 +6,7 @@ import sys
 import time
 
 import numpy as np
+import pytest
 from harness import TIMEOUT_S, list_servers
 
 import chainps
@@ -119,14 +120,16 @@ def test_status_names_the_stopped_members_of_a_range(namespace_cluster):
     assert all(name in status["ranges"][0]["stall_reason"] for name in names)
 
 
-def test_server_that_crashes_together_with_all_managers_is_replaced(namespace_cluster):
+# Of six servers, four voters remain if a busy machine causes evictions.
+@pytest.mark.parametrize(("server_count", "timeout_s"), [(6, TIMEOUT_S), pytest.param(4, 20, marks=pytest.mark.large)])
+def test_server_that_crashes_together_with_all_managers_is_replaced(namespace_cluster, server_count, timeout_s):
     cluster = namespace_cluster
-    cluster.start(servers=6, ranges=4, thread_count=1)  # Four voters remain if a busy machine causes evictions.
+    cluster.start(servers=server_count, ranges=4, thread_count=1)
     with chainps.connect(cluster.file) as client:
         assign_rows(client.create_table("item", DIM), 100)
     member = cluster.get_chain()[0]
     cluster.kill_nodes(*cluster.managers)
     cluster.kill_nodes(member)
     cluster.start_nodes(*cluster.managers)
-    with chainps.connect(cluster.file, timeout=TIMEOUT_S) as client:
+    with chainps.connect(cluster.file, timeout=timeout_s) as client:
         assert (client.get_table("item").pull(np.arange(100)) == 1).all()

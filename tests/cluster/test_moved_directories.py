@@ -5,11 +5,14 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 
 import pytest
-from harness import Cluster, get_error, kill_processes, list_pids, wait_until
+from harness import TIMEOUT_S, Cluster, get_error, kill_processes, list_pids, wait_until
 from test_lifecycle import push_row
 from test_local_model import read_node_pids
+
+import chainps
 
 
 def move_by_copy(cluster, destination):
@@ -65,3 +68,23 @@ def test_commands_refuse_a_cluster_that_was_moved_to_another_file_system(cluster
         shutil.copytree(original.data_directory / "servers", cluster.data_directory / "servers", dirs_exist_ok=True)
     cluster.start(*(["--restore", tmp_path / "saved"] if recovery == "checkpoint" else []), ranges=3)
     assert push_row(cluster) == 2
+
+
+def test_move_to_another_file_system_with_disk_durability_keeps_or_reports_later_pushes(cluster, tmp_path):
+    cluster.start("--threads", 1, "--durability", "disk", ranges=3)
+    push_row(cluster)
+    pids = list_pids(cluster.data_directory)
+    try:
+        moved = move_by_copy(cluster, tmp_path / "moved")
+        try:
+            with chainps.connect(moved.file, timeout=5) as client:
+                client.get_table("item").push([7], [[-1]])
+            values = {3}
+        except chainps.TimeoutError:  # The servers acknowledge nothing without their directories.
+            values = {2, 3}
+    finally:
+        kill_processes(pids)
+    shutil.rmtree(cluster.data_directory, ignore_errors=True)
+    moved.data_directory.rename(cluster.data_directory)
+    command = ["chainps", "up", "--detach", "--data-dir", cluster.data_directory]
+    assert subprocess.run(command, timeout=3 * TIMEOUT_S).returncode != 0 or push_row(cluster) in values

@@ -12,6 +12,7 @@ import pytest
 import torch
 from harness import TIMEOUT_S, get_error, list_servers, wait_until
 from test_deployment import Deployment
+from test_safe_drain import list_checkpoints
 
 import chainps
 import chainps.torch
@@ -117,6 +118,7 @@ def test_follower_equals_the_live_model_across_a_crash_a_resize_and_a_rollback(c
     # Servers remove files in the background, and may write the manifest of an interrupted checkpoint after its removal.
     pattern = "checkpoints/publish-*/range-*"  # Before Python 3.12, Path.glob() raises if the directory vanishes.
     wait_until(lambda: not glob.glob(pattern, root_dir=cluster.data_directory))  # noqa: PTH207
+    wait_until(lambda: not any("publish-" in entry["location"] for entry in list_checkpoints(cluster)))
     cluster.run_command("publish", "--output", output, "--count=1")
     wait_until(lambda: not list(cluster.data_directory.glob("checkpoints/publish-*")))
 
@@ -167,8 +169,11 @@ def test_each_version_has_whole_pushes_while_workers_push_and_a_server_fails(clu
             follower.apply_deltas()
 
 
-def test_compacted_versions_leave_the_deltas_unbroken_and_serve_new_followers(cluster, start_process, tmp_path):
-    cluster.start("--replicas", 1, servers=1, ranges=3)  # After an eviction, a version could be full.
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_compacted_versions_leave_the_deltas_unbroken_and_serve_new_followers(
+    cluster, start_process, tmp_path, replica_count
+):
+    cluster.start("--replicas", replica_count, servers=replica_count, ranges=3)
     output, random = tmp_path / "published", np.random.default_rng(1)
     with chainps.connect(cluster.file) as client:
         model = build_model(client)
@@ -184,7 +189,8 @@ def test_compacted_versions_leave_the_deltas_unbroken_and_serve_new_followers(cl
         publisher.terminate()
         assert publisher.wait(TIMEOUT_S) == 0
         names = {path.name: json.loads(path.read_text())["is_full"] for path in output.glob("*.json")}
-        assert all(is_full == name.endswith("-full.json") for name, is_full in names.items())
+        if replica_count == 1:  # After an eviction, a version could be full.
+            assert all(is_full == name.endswith("-full.json") for name, is_full in names.items())
         for snapshot in (follower, late_follower, chainps.open_export(output)):
             snapshot.apply_deltas()
             assert read_model(snapshot) == read_model(client)

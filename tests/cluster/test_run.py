@@ -77,6 +77,7 @@ def test_job_continues_on_other_hosts_and_ends_with_a_checkpoint(job):
     assert checkpoint.parent == job.run_directory / "checkpoints"
     assert (checkpoint / "manifest.chainps").exists()
     job.wait_until_listed(checkpoint)
+    assert len(list(job.run_directory.glob("checkpoints/*/manifest.chainps"))) <= 3  # Two periodic ones, and the final.
     assert not list(job.directory.glob("chainps-etcd-*"))
 
 

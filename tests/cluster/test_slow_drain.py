@@ -189,6 +189,7 @@ def test_drains_time_out_ten_seconds_after_the_last_copy(namespace_cluster):
     progress_times += list_log_times(cluster, cluster.managers, r"joiners \[server-|server-\d caught up")
     for timeout_time in timeout_times:
         assert any(5 < timeout_time - progress_time < 15 for progress_time in progress_times)
+    assert max(timeout_times) - min(progress_times) < 40  # Copies do not extend the drains without end.
 
 
 def test_save_that_is_written_during_the_drain_has_every_push(namespace_cluster):
@@ -210,6 +211,16 @@ def test_two_simultaneous_drains_use_the_whole_grace_period(namespace_cluster):
     start_with_slow_spares(namespace_cluster, spare_count=2)
     namespace_cluster.signal_nodes(signal.SIGTERM, "server-1")
     check_drain_completes(namespace_cluster, "server-0")
+
+
+@pytest.mark.large  # A busy machine causes evictions too.
+def test_slow_copy_evicts_no_spare(namespace_cluster):
+    start_with_slow_spares(namespace_cluster, spare_count=2)
+    stop_server(namespace_cluster, "server-0")
+    check_drain_completes(namespace_cluster, "server-1")
+    assert [
+        failure for failure in namespace_cluster.get_status()["recent_failures"] if failure["state"] == "evicted"
+    ] == []
 
 
 def test_second_server_of_a_scale_down_completes_its_drain(namespace_cluster):

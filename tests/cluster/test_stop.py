@@ -199,3 +199,19 @@ def test_sigterm_to_every_process_of_a_local_cluster_loses_no_push(cluster):
         wait_until(lambda: not list_pids(cluster.data_directory))
     cluster.start()
     assert (check_counts(cluster) >= steps).all()
+
+
+def test_server_that_inherits_an_ignored_sigint_stops_at_that_signal(namespace_cluster):
+    """A shell starts its background jobs so."""
+    cluster = namespace_cluster
+    cluster.configure_nodes()
+    for name in cluster.servers:
+        cluster.node_commands[name] = ["sh", "-c", 'trap "" INT; exec "$@"', "sh", *cluster.node_commands[name]]
+    cluster.start_nodes(*cluster.node_commands)
+    with run_workers(cluster) as steps:
+        wait_for_steps(steps)
+        cluster.signal_nodes(signal.SIGINT, *cluster.servers)
+        wait_for_exits(cluster, *cluster.servers)
+        cluster.start_nodes(*cluster.servers)
+        wait_for_steps(steps)
+    assert (check_counts(cluster) >= steps).all()

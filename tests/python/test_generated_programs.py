@@ -28,7 +28,11 @@ def list_cases():
         ]
     single_rank_cases = [(seed, "write statement", 100, 1) for seed in (16, 18)]
     multiple_rank_cases = [(seed, "write statement", 250, 1) for seed in (5, 26, 35)]
-    return [(28, "write", 4, 0), *single_rank_cases, *multiple_rank_cases]
+    large_cases = [
+        pytest.param(seed, "write statement", stride, 1, marks=pytest.mark.large)
+        for seed, stride in [(7, 100), (31, 100), (11, 250)]
+    ]
+    return [(28, "write", 4, 0), *single_rank_cases, *multiple_rank_cases, *large_cases]
 
 
 @pytest.fixture(scope="module")
