@@ -6,4 +6,4 @@
   unheard. The next process on its directory corrected the verdict to a stop, but only a withdrawn verdict reset the counts.
 - **Fix.** Both corrections reset them.
 - **Cost.** As after a withdrawal, the true crashes of servers that a range no longer lists are forgotten too. It may then wait instead of serving from one server.
-- **Test.** `MapDecisionTest.AForgottenServerThatTurnsOutToHaveStoppedIsNoThirdCrash`.
+- **Test.** `MapDecisionTest.AForgottenServerIsNoThirdCrashAndIsUncountedIfItHasStopped`.

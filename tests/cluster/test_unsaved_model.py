@@ -54,7 +54,10 @@ def test_repeated_crashes_of_all_servers_after_a_restart_lose_no_push(namespace_
     wait_until_syncing_has_ended(cluster)
 
 
-def test_removal_that_status_advises_keeps_the_one_intact_directory(namespace_cluster, tmp_path):
+@pytest.mark.parametrize("is_first_crash_detected_alone", [False, True])
+def test_removal_that_status_advises_keeps_the_one_intact_directory(
+    namespace_cluster, tmp_path, is_first_crash_detected_alone
+):
     cluster = namespace_cluster
     (blocking_file := tmp_path / "volume").touch()
     restart_trained_cluster(cluster, blocking_file / "checkpoints", server_count=3)
@@ -62,15 +65,19 @@ def test_removal_that_status_advises_keeps_the_one_intact_directory(namespace_cl
     with run_workers(cluster) as steps:
         wait_for_steps(steps)
     cluster.wait_for_pair_snapshots()
-    old_ids = {server["id"] for server in cluster.get_status()["servers"] if server["state"] == "serving"}
-    cluster.kill_nodes(*cluster.servers)
+    old_servers = [server for server in cluster.get_status()["servers"] if server["state"] == "serving"]
+    erased_ids = {server["id"] for server in old_servers if server["name"] in cluster.servers[1:]}
+    if is_first_crash_detected_alone:
+        cluster.kill_nodes(cluster.servers[0])
+        cluster.wait_for_status(lambda status: all(len(entry["members"]) == 2 for entry in status["ranges"]))
+    cluster.kill_nodes(*cluster.servers[is_first_crash_detected_alone:])
     for name in cluster.servers[1:]:
         shutil.rmtree(cluster.get_data_directory(name))
     cluster.start_nodes(*cluster.servers)
     cluster.wait_for_status(lambda status: len(list_servers(status, "serving") + list_servers(status, "spare")) == 3)
-    pattern = re.compile(r"stalled: .*chainps (remove --accept-data-loss(?: [0-9a-f]{16}){3})")
+    pattern = re.compile(r"stalled: .*chainps (remove --accept-data-loss(?: [0-9a-f]{16}){2})")
     advice = wait_until(lambda: pattern.search(cluster.run_command("status").stdout))[1].split()
-    assert set(advice[2:]) == old_ids
+    assert set(advice[2:]) == erased_ids
     cluster.run_command(*advice)
     assert (check_counts(cluster) >= steps).all()
 

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "membership/decision/crash_count.h"
+#include "ring/accepted_loss.h"
 
 namespace chainps {
 namespace {
@@ -54,7 +55,7 @@ void assert_rebuild_is_complete(const ClusterMap& map, const RangeConfig& next) 
   CHAINPS_CHECK(next.members.empty() && next.joiners.empty());
   CHAINPS_CHECK(former_member != nullptr && map.holds_data(target, former_member_server));
   // With disk durability, the members' files may show instead that an epoch acknowledged nothing.
-  if (map.durability == Durability::kDisk) return;
+  if (map.durability == Durability::kDisk || is_loss_accepted(map, next)) return;
   for (const auto& [epoch, joiners, synced_members] : next.joiner_history) {
     const auto has_source = [&](const std::vector<ServerId>& writers) {
       return std::ranges::find_first_of(sources, writers, std::bind_front(&ClusterMap::holds_data, &map)) !=

@@ -324,11 +324,13 @@ class RangePlanner {
     return RangeDecision{std::move(next), EpochCause::kNoReachableMember};
   }
 
-  /// Invariant: a removal gives up a process, never the synced files that another process has. The operator accepts the
-  /// loss of what only the removed servers hold, and those files may be the last copy of the range.
+  /// Invariant: a removal gives up a process, never the synced files that another process has inherited. The operator
+  /// accepts the loss of what only the removed servers hold, and those files may be the last copy of the range.
   [[nodiscard]] bool has_lost_data(ServerId server) const {
     if (!map_.is_removed(server) || map_.durability != Durability::kMemory) return false;
-    const auto has_files = [&](const ServerRecord& record) { return map_.holds_data(record.info.id, server); };
+    const auto has_files = [&, &info = map_.find_server(server)->info](const ServerRecord& record) {
+      return record.state != ServerState::kRemoved && record.info.has_files_of(info);
+    };
     return !current_.has_synced_participant(server) || std::ranges::none_of(map_.servers, has_files);
   }
 
@@ -378,8 +380,9 @@ class RangePlanner {
       std::erase_if(entry.joiners, [&](ServerId joiner) { return has_lost_data(joiner); });
     }
     next.crash_count =
-        is_repaired ? 0
-                    : current_.crash_count + count_listed_crashes(map_, current_) - count_listed_crashes(map_, next);
+        next.members.size() >= map_.replica_count
+            ? 0
+            : current_.crash_count + count_listed_crashes(map_, current_) - count_listed_crashes(map_, next);
   }
 
   /// Any manager may decide the rebuild, also one that has never heard the last members.

@@ -93,8 +93,8 @@ class RebuildPlanner {
     std::vector<Copy> replicas = list_replicas(kNoEpoch);
     // After more crashes than a range tolerates, it is reported lost until a snapshot has in fact returned.
     // A range that no checkpoint has yet tolerates any number.
-    if (range_.awaits_checkpoint() || range_.crash_count + count_listed_crashes(map_, range_) < map_.replica_count)
-      assume_returns(replicas);
+    // RangeConfig::crash_count is left out: no rebuild needs those servers, and their verdicts may have been wrong.
+    if (range_.awaits_checkpoint() || count_listed_crashes(map_, range_) < map_.replica_count) assume_returns(replicas);
     // Files that are being read neither cause nor withdraw the report of a loss.
     const bool ignores_unread_files = range_.is_lost && returns_ == AssumedReturns::kServersAndDirectories;
     if (has_state(replicas, CopyState::kUnread) && !ignores_unread_files) return {.is_reading_files = true};
@@ -187,11 +187,13 @@ class RebuildPlanner {
   }
 
   [[nodiscard]] RebuildPlan wait_for_quorum(const std::vector<Copy>& copies) const {
-    // If no copy is left, only an operator can end the wait, by removing the servers whose data is gone.
+    // If no copy is left, only an operator can end the wait, by removing the servers whose data is gone. With disk
+    // durability that includes readable files, which are then known to be old: see may_all_be_old().
     const bool may_return = may_copy_return(copies);
     RebuildPlan plan;
     for (const Copy& copy : copies) {
-      const bool is_missing = may_return ? may_copy_return({copy}) : !map_.is_removed(copy.writer);
+      const bool is_missing =
+          may_return ? may_copy_return({copy}) : !map_.is_removed(copy.writer) && (is_durable() || !copy.is_readable());
       if (is_missing && !contains_value(plan.missing_servers, copy.writer)) plan.missing_servers.push_back(copy.writer);
     }
     return plan;
@@ -307,7 +309,9 @@ class RebuildPlanner {
 };
 
 /// The only readable directory of a synced epoch may be old. Disk durability checks this before a rebuild.
+/// Even after an accepted loss, files that are known to be old are used only if no checkpoint can replace them.
 bool lacks_applied_entries(const ClusterMap& map, const RangeConfig& range, const StoredReplicas& stored_replicas) {
+  if (range.awaits_checkpoint() && is_loss_accepted(map, range)) return false;
   const auto rebuilt = stored_replicas.rebuilt_positions.find({range.id, range.rebuild->target});
   if (map.durability != Durability::kMemory || range.snapshot_epoch == kNoEpoch ||
       is_bug_seeded("short_rebuild_is_promoted") || rebuilt == stored_replicas.rebuilt_positions.end() ||

@@ -67,15 +67,17 @@ std::string describe_rebuild(const ClusterMap& map, const RangeConfig& range, co
 }
 
 /// Returns the servers to remove so that `range` continues from its files. If those are known to lack applied entries,
-/// `missing_servers` do not suffice: see is_loss_accepted().
+/// or no file of a later epoch has returned, `missing_servers` do not suffice: see is_loss_accepted().
 std::vector<ServerId> list_required_removals(const ClusterMap& map, const RangeConfig& range,
                                              const StoredReplicas& stored_replicas,
                                              std::vector<ServerId> missing_servers) {
-  if (map.durability != Durability::kDisk) return missing_servers;
   ClusterMap next_map = map;
-  for (const ServerId server : missing_servers) next_map.find_server(server)->state = ServerState::kRemoved;
-  for (const ServerId server : plan_rebuild(next_map, range, stored_replicas).missing_servers) {
-    if (map.has_crashed(server) && !contains_value(missing_servers, server)) missing_servers.push_back(server);
+  for (size_t removed_count = 0; removed_count < missing_servers.size();) {
+    for (; removed_count < missing_servers.size(); ++removed_count)
+      next_map.find_server(missing_servers[removed_count])->state = ServerState::kRemoved;
+    for (const ServerId server : plan_rebuild(next_map, range, stored_replicas).missing_servers) {
+      if (map.has_crashed(server) && !contains_value(missing_servers, server)) missing_servers.push_back(server);
+    }
   }
   return missing_servers;
 }

@@ -150,6 +150,7 @@ void promote_caught_up_joiners(const ClusterMap& map, const ServerViews& servers
     record_probe("recovery_promotes_joiner");
     range.members.push_back(joiner);
     range.is_lost = false;
+    if (range.members.size() == map.replica_count) range.crash_count = 0;
     std::erase(range.joiners, joiner);
     std::erase_if(range.former_members,
                   [&](const FormerMember& former_member) { return former_member.server == joiner; });

@@ -1,8 +1,10 @@
 #include "cluster/operator_actions.h"
 
 #include <set>
+#include <sstream>
 
 #include "base/test_hooks.h"
+#include "membership/status/cluster_status.h"
 #include "membership/store/map_record.h"
 #include "membership/store/map_recovery.h"
 #include "ring/placement.h"
@@ -14,6 +16,25 @@ void send_to_managers(Simulation& simulation, const Buffer& frame) {
   for (const std::string& address : simulation.cluster.get_manager_addresses()) {
     simulation.raw_client.send_to_manager(address, frame);
   }
+}
+
+void accept_loss_of_servers(Simulation& simulation, const std::vector<ServerId>& servers) {
+  write_trace("accept the loss of {}", simulation.cluster.get_map().format_names(servers));
+  const Buffer frame = encode_message(
+      ServerActionRequest{.action = ServerAction::kRemove, .servers = servers, .accepts_data_loss = true});
+  // Like `chainps remove`, it repeats the request: a manager refuses it during each periodic read of the store.
+  for (const Duration delay : {0ms, 100ms})
+    simulation.scheduler.schedule_task(delay, [&simulation, frame] { send_to_managers(simulation, frame); });
+}
+
+/// Returns the arguments of the `chainps remove` command in `reason`, if it has one.
+std::vector<ServerId> parse_advised_servers(const std::string& reason) {
+  const std::string command = format_removal_command({});
+  const size_t offset = reason.find(command);
+  std::istringstream arguments(offset != std::string::npos ? reason.substr(offset + command.size()) : "");
+  std::vector<ServerId> servers;
+  for (uint64_t id = 0; arguments >> std::hex >> id;) servers.push_back(ServerId{id});
+  return servers;
 }
 
 bool has_left_files(const SimulatedServer& server) {
@@ -184,12 +205,18 @@ void request_server_action(Simulation& simulation, ServerAction action, const Si
 }
 
 void accept_loss_of_server(Simulation& simulation, const SimulatedServer& server) {
-  write_trace("accept the loss of {}", server.info.name);
-  const Buffer frame = encode_message(
-      ServerActionRequest{.action = ServerAction::kRemove, .servers = {server.info.id}, .accepts_data_loss = true});
-  // Like `chainps remove`, it repeats the request: a manager refuses it during each periodic read of the store.
-  for (const Duration delay : {0ms, 100ms})
-    simulation.scheduler.schedule_task(delay, [&simulation, frame] { send_to_managers(simulation, frame); });
+  accept_loss_of_servers(simulation, {server.info.id});
+}
+
+std::vector<ServerId> run_advised_removal(Simulation& simulation) {
+  const StatusResponse status = simulation.cluster.get_manager(0).node.get_status();
+  for (const StalledRange& stall : status.stalled_ranges) {
+    std::vector<ServerId> servers = parse_advised_servers(stall.reason);
+    if (servers.empty()) continue;
+    accept_loss_of_servers(simulation, servers);
+    return servers;
+  }
+  return {};
 }
 
 void restore_store(Simulation& simulation, const VirtualStore::Records& backup, RecoveryCause cause) {

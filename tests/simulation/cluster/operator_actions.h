@@ -33,4 +33,7 @@ bool has_later_epoch_served(Cluster& cluster, const ClusterMap& old_map);
 /// Sends `chainps remove --accept-data-loss` once.
 void accept_loss_of_server(Simulation& simulation, const SimulatedServer& server);
 
+/// Runs the `chainps remove` command that `status` prints for the first stalled range with one. Returns its servers.
+std::vector<ServerId> run_advised_removal(Simulation& simulation);
+
 }  // namespace chainps::simulation

@@ -293,7 +293,6 @@ void return_tail_as_joiner(Scenario& scenario) {
   scenario.wait_until("the joiner", [&] { return scenario.get_range().has_joiner(paused.info.id); });
 }
 
-// Expected failure: the crashes before a rebuild count until three members have snapshots.
 TEST(SyncedEpoch, TwoCrashesSoonAfterARebuildAreNoLoss) {
   for (const bool has_rebuild : {false, true}) {
     Scenario scenario(kSlowSnapshotOptions, /*seed=*/1, /*is_traced=*/false);
@@ -309,12 +308,8 @@ TEST(SyncedEpoch, TwoCrashesSoonAfterARebuildAreNoLoss) {
     }
     return_tail_as_joiner(scenario);
     scenario.crash_members();
-    if (has_rebuild) {
-      EXPECT_THROW(scenario.train_for(10s), Violation);
-    } else {
-      scenario.train_for(10s);
-    }
-    EXPECT_EQ(scenario.cluster.has_reported_loss(), has_rebuild);
+    scenario.train_for(10s);
+    EXPECT_FALSE(scenario.cluster.has_reported_loss());
   }
 }
 

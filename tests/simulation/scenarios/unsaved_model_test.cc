@@ -86,6 +86,37 @@ TEST(UnsavedModel, ADrainCompletesAndItsDirectoryIsNotNeeded) {
   });
 }
 
+TEST(UnsavedModel, TheAdvisedRemovalKeepsTheOneIntactDirectoryInAnyOrderOfVerdicts) {
+  for (const Duration verdict_delay : {0s, 1s}) {
+    for (const size_t intact_index : {0, 1, 2}) {
+      run_scenario(
+          make_options_without_checkpoints(3),
+          [&](Scenario& scenario) {
+            Cluster& cluster = scenario.cluster;
+            stop_and_start_servers(scenario);
+            wait_for_unsaved_repair(scenario);
+            scenario.train_for(1s);
+            const std::vector<SimulatedServer*> servers = cluster.list_live_servers();
+            // The survivors get further epochs, but acknowledge nothing in them.
+            for (SimulatedServer* server : servers) server->data_disk.is_hung = true;
+            for (SimulatedServer* server : servers) {
+              server->crash();
+              scenario.scheduler.run_for(verdict_delay);
+            }
+            cluster.end_disk_faults();
+            for (SimulatedServer* server : servers) {
+              if (server != servers[intact_index]) server->data_disk.restore_image({});
+              cluster.restart_server(*server);
+            }
+            scenario.scheduler.run_for(5s);
+            EXPECT_FALSE(contains_value(run_advised_removal(scenario), servers[intact_index]->info.id));
+            wait_for_unsaved_repair(scenario);
+          },
+          3);
+    }
+  }
+}
+
 TEST(UnsavedModel, AMemberWithAFullDiskDoesNotHoldUpTraining) {
   run_scenario(make_options_without_checkpoints(), [](Scenario& scenario) {
     stop_and_start_servers(scenario);

@@ -185,7 +185,7 @@ TEST_F(MapDecisionTest, WithdrawnVerdictDoesNotLetOneServeAlone) {
   EXPECT_EQ(evict_servers({4}), "3: [s3] joiners [s4] s1@2 s2@2");
 }
 
-TEST_F(MapDecisionTest, AForgottenServerThatTurnsOutToHaveStoppedIsNoThirdCrash) {
+TEST_F(MapDecisionTest, AForgottenServerIsNoThirdCrashAndIsUncountedIfItHasStopped) {
   start_cluster(4);
   evict_servers({1});
   crash_servers({4});
@@ -194,8 +194,10 @@ TEST_F(MapDecisionTest, AForgottenServerThatTurnsOutToHaveStoppedIsNoThirdCrash)
   ASSERT_EQ(report_caught_up({1}), "6: [s1, s3] s2@5");
   apply_observations({.candidates = {make_server(2)}, .snapshot_epochs = {{RangeId{0}, Epoch{6}}}});
   crash_servers({1, 3});
-  ASSERT_EQ(report_phase({2}, ReplicaPhase::kSourceCrashed), "7: [s1, s3] joiners [s2] lost");
+  EXPECT_EQ(report_phase({2}, ReplicaPhase::kSourceCrashed), "7: [s1, s3] joiners [s2]");
+  EXPECT_EQ(get_range().crash_count, 1);
   EXPECT_EQ(fail_servers({4}, ServerState::kStopped), "7: [s1, s3] joiners [s2]");
+  EXPECT_EQ(get_range().crash_count, 0);
 }
 
 TEST(DiskDurability, NoServerServesAlone) {
