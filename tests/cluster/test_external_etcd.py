@@ -92,7 +92,6 @@ def restore_snapshot_while_managers_are_down(cluster, etcd, tmp_path):
     etcd.restart()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="other requests raise the Raft index, and the term repeats")
 def test_managers_detect_a_snapshot_restore_after_other_requests(namespace_cluster, etcd, tmp_path):
     cluster = namespace_cluster
     restore_snapshot_while_managers_are_down(cluster, etcd, tmp_path)
@@ -100,6 +99,19 @@ def test_managers_detect_a_snapshot_restore_after_other_requests(namespace_clust
     cluster.start_nodes(*cluster.managers)
     status = cluster.wait_for_status(lambda status: list_servers(status, "evicted") or "[server-0]" in str(status))
     assert "waiting for servers [server-0]" in (status["etcd_error"] or "")
+
+
+def test_restart_of_one_manager_at_a_time_needs_no_confirmation(namespace_cluster, etcd):
+    cluster = namespace_cluster
+    cluster.configure_nodes("--etcd", etcd.URL)
+    cluster.start_nodes(*cluster.node_commands)
+    cluster.wait_for_status(lambda status: status["healthy"])
+    recovery_count = cluster.get_status()["map_version"] // 10**9
+    for name in cluster.managers:
+        log_length = len(cluster.read_log(name))
+        cluster.restart_nodes(name)
+        wait_until(lambda name=name, length=log_length: "etcd is available" in cluster.read_log(name)[length:])
+    assert cluster.wait_for_status(lambda status: status["healthy"])["map_version"] // 10**9 == recovery_count
 
 
 def test_managers_detect_a_snapshot_restore_that_keeps_the_cluster_id(namespace_cluster, etcd, tmp_path):
