@@ -15,8 +15,11 @@ run_group() {
     api) run_ctest release tests/api "${@:2}" ;;
     simulation) run_ctest hooks tests/simulation "${@:2}" ;;
     asan | tsan) run_sanitizer_tests "$@" ;;
-    # The filter excludes the sweeps of thousands of seeds.
-    asan-simulation) GTEST_FILTER='-*/SeededBug.*:RandomRun.FixedSeeds*' run_ctest asan tests/simulation "${@:2}" ;;
+    # This omits the sweeps, the seeded bugs and every other seed of a scenario. The group simulation runs them all.
+    asan-simulation)
+      GTEST_FILTER='-*/SeededBug.*:RandomRun.FixedSeeds*' CHAINPS_SEED_STRIDE=2 \
+        run_ctest asan tests/simulation --exclude-regex '^seeded_' "${@:2}"
+      ;;
     fuzz) run_fuzzers "${@:2}" ;;
     large) run_large_tests ;;
     pytest) run_pytest "${@:2}" ;;

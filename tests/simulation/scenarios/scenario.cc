@@ -53,8 +53,10 @@ void run_scenario(const SimulationOptions& options, const std::function<void(Sce
   const uint64_t first_seed = traced_seed != nullptr ? std::stoull(traced_seed) : 1;
   const uint64_t grouped_seed_count = options.checks_latency && !options.workload.group_ranges ? seed_count / 3 : 0;
   const uint64_t last_seed = traced_seed != nullptr ? first_seed : seed_count + grouped_seed_count;
+  const char* stride_text = std::getenv("CHAINPS_SEED_STRIDE");
+  const uint64_t stride = stride_text != nullptr ? std::stoull(stride_text) : 1;
   const testing::TestInfo& test = *testing::UnitTest::GetInstance()->current_test_info();
-  for (uint64_t seed = first_seed; seed <= last_seed && !testing::Test::HasFailure(); ++seed) {
+  for (uint64_t seed = first_seed; seed <= last_seed && !testing::Test::HasFailure(); seed += stride) {
     SCOPED_TRACE(fmt::format("replay: CHAINPS_SEED={} simulation_test --gtest_filter={}.{}", seed,
                              test.test_suite_name(), test.name()));
     take_probe_counts();

@@ -41,7 +41,8 @@ class Scenario : public Simulation {
 
 /// Runs `script` between Simulation::start() and Simulation::finish(), once for each of `seed_count` seeds.
 /// A scenario that checks latencies runs a third as many further seeds with range groups, which clients use by default.
-/// If the environment variable CHAINPS_SEED is set, runs and traces only that seed.
+/// If the environment variable CHAINPS_SEED is set, runs and traces only that seed. With CHAINPS_SEED_STRIDE=N,
+/// runs every Nth.
 void run_scenario(const SimulationOptions& options, const std::function<void(Scenario&)>& script,
                   uint64_t seed_count = 10);
 
