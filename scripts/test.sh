@@ -95,7 +95,8 @@ run_ctest() {
 }
 
 run_pytest() {
-  build_targets release chainps chainps_library chainps_python history_recorder step_killer sync_delayer
+  build_targets release chainps chainps_library chainps_python history_recorder step_killer sync_delayer \
+    clock_stepper
   build_targets hooks chainps
   (($#)) || set -- "$root/tests"
   CHAINPS_HOOKS_BINARY=$(get_build_directory hooks)/bin/chainps run_pytest_workers "$@"

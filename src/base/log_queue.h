@@ -3,13 +3,13 @@
 #include <pthread.h>
 
 #include <chrono>
-#include <condition_variable>
 #include <deque>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
 
+#include "base/steady_condition.h"
 #include "chainps/log.h"
 
 namespace chainps {
@@ -39,7 +39,7 @@ class LogQueue {
   void reset_in_child();
 
   std::mutex mutex_;
-  std::condition_variable idle_condition_;
+  SteadyCondition idle_condition_;
   std::shared_ptr<const LogCallback> callback_;
   std::deque<Message> messages_;
   size_t queued_bytes_ = 0;

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <condition_variable>
 #include <deque>
 #include <memory>
 #include <mutex>
 #include <string_view>
 
+#include "base/steady_condition.h"
 #include "client/event_loop_thread.h"
 #include "client/session_backend.h"
 #include "client/step_tracker.h"
@@ -122,7 +122,7 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
   bool is_running_tasks_ = false;               // Likewise.
 
   mutable std::mutex mutex_;  // Guards the members below.
-  std::condition_variable state_changed_;
+  SteadyCondition state_changed_;
   std::deque<Task> tasks_;
   StepTracker steps_;
   std::shared_ptr<const RangeIndex> range_index_;

@@ -36,6 +36,10 @@ EtcdContinuity::EtcdContinuity(const ClusterFile& cluster)
 }
 
 void EtcdContinuity::poll_member(Member& member, const std::stop_token& stop_token) {
+  const std::stop_callback wake_thread(stop_token, [this] {
+    const std::scoped_lock lock(mutex_);
+    changed_.notify_all();
+  });
   while (!stop_token.stop_requested()) {
     EtcdKeyspace keyspace(member.connection, key_prefix_, kMemberPollTimeout);
     const TimePoint start_time = TimePoint::clock::now();
@@ -74,11 +78,13 @@ void EtcdContinuity::poll_member(Member& member, const std::stop_token& stop_tok
     if (!member.connection.is_open()) member.first_term = member.latest_term = 0;
     extend_confirmed_time();
     changed_.notify_all();
-    const auto take_poll_request = [&] { return std::exchange(member.is_poll_requested, false); };
+    const auto take_poll_request = [&] {
+      return std::exchange(member.is_poll_requested, false) || stop_token.stop_requested();
+    };
     if (member.idle_member == nullptr && member.first_term != 0) {
-      changed_.wait(lock, stop_token, take_poll_request);
+      changed_.wait(lock, take_poll_request);
     } else {
-      changed_.wait_for(lock, stop_token, member.first_term == 0 ? kMemberReconnectInterval : kMemberPollInterval,
+      changed_.wait_for(lock, member.first_term == 0 ? kMemberReconnectInterval : kMemberPollInterval,
                         take_poll_request);
     }
   }

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <condition_variable>
 #include <deque>
 #include <functional>
 #include <mutex>
 #include <optional>
 #include <thread>
 
+#include "base/steady_condition.h"
 #include "etcd/keyspace.h"
 
 namespace chainps {
@@ -74,7 +74,7 @@ class EtcdContinuity {
   TimePoint challenge_time_;
   mutable std::mutex mutex_;  // Guards `confirmed_time_`, and the members except for their connections.
   TimePoint confirmed_time_;  // Every earlier restore has been recorded.
-  std::condition_variable_any changed_;
+  SteadyCondition changed_;
   std::deque<Member> members_;
   std::deque<Member> idle_members_;  // Polled only to connect, for a proof, and when the other connection is new.
   std::vector<std::jthread> threads_;

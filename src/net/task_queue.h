@@ -1,10 +1,10 @@
 #pragma once
 
-#include <condition_variable>
 #include <functional>
 #include <mutex>
 #include <vector>
 
+#include "base/steady_condition.h"
 #include "net/poller.h"
 
 namespace chainps {
@@ -24,7 +24,7 @@ class TaskQueue {
  private:
   FileDescriptor wakeup_;
   std::mutex mutex_;
-  std::condition_variable task_posted_;
+  SteadyCondition task_posted_;
   std::vector<std::function<void()>> tasks_;
 };
 

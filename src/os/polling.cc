@@ -1,11 +1,10 @@
 #include "os/polling.h"
 
-#include <condition_variable>
-#include <mutex>
 #include <utility>
 
 #include "base/error.h"
 #include "base/log.h"
+#include "base/steady_condition.h"
 
 namespace chainps {
 
@@ -20,9 +19,13 @@ bool poll_until(const std::function<bool()>& condition, Duration timeout, Durati
 
 bool sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) {
   std::mutex mutex;
+  SteadyCondition condition;
+  const std::stop_callback wake_thread(stop_token, [&] {
+    const std::scoped_lock lock(mutex);
+    condition.notify_one();
+  });
   std::unique_lock lock(mutex);
-  return !std::condition_variable_any().wait_for(lock, stop_token, duration,
-                                                 [&] { return stop_token.stop_requested(); });
+  return !condition.wait_for(lock, duration, [&] { return stop_token.stop_requested(); });
 }
 
 std::jthread start_polling_thread(const char* activity, std::function<void(const std::stop_token&)> poll,
