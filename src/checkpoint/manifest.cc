@@ -72,6 +72,15 @@ uint64_t Manifest::count_bytes() const {
   return byte_count;
 }
 
+bool is_periodic_directory(std::string_view directory) {
+  return directory.substr(directory.rfind('/') + 1).starts_with(kAutomaticCheckpointPrefix);
+}
+
+bool is_temporary_directory(std::string_view directory) {
+  const std::string_view name = directory.substr(directory.rfind('/') + 1);
+  return name.starts_with(kRollbackCheckpointPrefix) || name.starts_with(kPublishCheckpointPrefix);
+}
+
 std::string get_range_file_name(CheckpointId checkpoint, const RangeFile& file) {
   return fmt::format("{}{:016x}-{}-{:016x}{}", kRangeFilePrefix, to_underlying(checkpoint), to_underlying(file.range),
                      to_underlying(file.server), kFileSuffix);

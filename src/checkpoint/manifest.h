@@ -90,6 +90,14 @@ struct Manifest {
 };
 
 inline constexpr std::string_view kManifestName = "manifest.chainps";
+// These start the directory names of the periodic checkpoints, and of those of a rollback and of a publisher.
+inline constexpr std::string_view kAutomaticCheckpointPrefix = "auto-";
+inline constexpr std::string_view kRollbackCheckpointPrefix = "rollback-";
+inline constexpr std::string_view kPublishCheckpointPrefix = "publish-";
+
+bool is_periodic_directory(std::string_view directory);
+/// Whether a rollback or a publisher has named it.
+bool is_temporary_directory(std::string_view directory);
 
 std::string get_range_file_name(CheckpointId checkpoint, const RangeFile& file);
 /// Returns nullopt unless `name` is a result of get_range_file_name().

@@ -64,7 +64,8 @@ struct ReadFileRequest {
   bool omits_bytes = false;  // The response has only the status of the read.
 };
 
-/// Removes a checkpoint's files, then its directory if that is empty. Fails with kConflict if that has a pin file.
+/// Removes a checkpoint's files, then its directory if that is empty and chainps has named it. Fails with kConflict if
+/// that has a pin file.
 struct RemoveCheckpointRequest {
   static constexpr FrameType kType = FrameType::kRemoveCheckpointRequest;
   std::string directory;
@@ -81,8 +82,8 @@ struct PinFileRequest {
 struct ListFilesRequest {
   static constexpr FrameType kType = FrameType::kListFilesRequest;
   std::string directory;
-  /// Lists the paths at which the server may have a checkpoint instead: the entries of `directory`, and those to which
-  /// this process has written a durable manifest. Send it to thread 0.
+  /// Lists the directories with a manifest instead: those in `directory`, and those to which the server has written a
+  /// durable one. Send it to thread 0.
   bool lists_checkpoints = false;
 
   static constexpr uint32_t kCheckpointListVersion = 5;

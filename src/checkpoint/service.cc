@@ -80,13 +80,25 @@ void CheckpointService::handle_message(ConnectionId connection, const KeepFileRe
   if (check_file_name(connection, {request.directory, request.name})) keeper_.handle_request(connection, request);
 }
 
+// Invariant: the response names only checkpoints. An unreadable directory has none that could be handed over.
 void CheckpointService::list_checkpoints(ConnectionId connection, const std::string& directory) {
-  // An unreadable `directory` has no checkpoint that could be handed over.
   store_->list_files(directory, [this, connection, directory](const Status&, const std::vector<std::string>& names) {
     std::set<std::string> paths = written_directories_;
     for (const std::string& name : names) paths.insert(StoredFile{directory, name}.get_path());
-    const FileResponse response{.is_done = true, .names = {paths.begin(), paths.end()}};
-    context_.transport.send_frame(connection, encode_message(response));
+    select_checkpoints(connection, std::move(paths), {});
+  });
+}
+
+void CheckpointService::select_checkpoints(ConnectionId connection, std::set<std::string> candidates,
+                                           std::vector<std::string> paths) {
+  if (candidates.empty())
+    return context_.transport.send_frame(connection,
+                                         encode_message(FileResponse{.is_done = true, .names = std::move(paths)}));
+  const std::string path = candidates.extract(candidates.begin()).value();
+  store_->list_files(path, [this, connection, path, candidates = std::move(candidates), paths = std::move(paths)](
+                               const Status&, const std::vector<std::string>& names) mutable {
+    if (std::ranges::binary_search(names, kManifestName)) paths.push_back(path);
+    select_checkpoints(connection, std::move(candidates), std::move(paths));
   });
 }
 
@@ -144,7 +156,8 @@ void CheckpointService::handle_message(ConnectionId connection, const RemoveChec
       return has_manifest ? name != kManifestName : !parse_range_file_name(name) && !is_temporary_manifest_name(name);
     });
     for (const std::string& name : names) store_->remove_file({request.directory, name});
-    if (names.empty()) store_->remove_file({request.directory, ""});
+    if (names.empty() && (is_periodic_directory(request.directory) || is_temporary_directory(request.directory)))
+      store_->remove_file({request.directory, ""});
     context_.transport.send_frame(connection, encode_message(FileResponse{status, names.empty()}));
   };
   store_->list_files(request.directory, remove_files);

@@ -35,6 +35,8 @@ class CheckpointService final : public NodeService {
   CheckpointResponse answer_request(ConnectionId connection, CheckpointRequest request);
   void release_task();
   void list_checkpoints(ConnectionId connection, const std::string& directory);
+  /// Adds those of `candidates` that have a manifest to `paths`, and answers with them.
+  void select_checkpoints(ConnectionId connection, std::set<std::string> candidates, std::vector<std::string> paths);
 
   CheckpointContext context_;
   std::unique_ptr<CheckpointStore> store_ = make_checkpoint_store(context_.files);

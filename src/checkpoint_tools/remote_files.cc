@@ -146,6 +146,14 @@ Status verify_shared_files(const ClusterFile& cluster, std::span<const Checkpoin
   return status;
 }
 
+std::vector<CheckpointChain::Checkpoint> download_listed_chain(const ClusterFile& cluster, const CatalogEntry& entry,
+                                                               Duration timeout) {
+  std::vector chain = download_chain(cluster, entry.directory, std::nullopt, timeout);
+  if (chain.front().manifest.id != entry.id)
+    throw Error(StatusCode::kDataLoss, "it has another checkpoint than the catalog lists");
+  return chain;
+}
+
 }  // namespace
 
 Manifest download_manifest(const ClusterFile& cluster, const std::string& directory, Duration timeout) {
@@ -265,14 +273,16 @@ Status check_shared_directory(const ClusterFile& cluster, const ClusterMap& map,
   return result;
 }
 
-Status check_chain_files(const ClusterFile& cluster, const CatalogEntry& entry, Duration timeout, size_t verified_count,
-                         const std::stop_token& stop_token) try {
-  const std::vector chain = download_chain(cluster, entry.directory, std::nullopt, timeout);
-  if (chain.front().manifest.id != entry.id)
-    return {StatusCode::kDataLoss, "it has another checkpoint than the catalog lists"};
-  if (verified_count == 0) return {};
-  return verify_shared_files(cluster, std::span(chain).first(std::min(verified_count, chain.size())), timeout,
-                             stop_token);
+Status check_chain_files(const ClusterFile& cluster, const CatalogEntry& entry, Duration timeout) try {
+  download_listed_chain(cluster, entry, timeout);
+  return {};
+} catch (const Error& error) {
+  return error.get_status();
+}
+
+Status verify_chain_files(const ClusterFile& cluster, const CatalogEntry& entry, Duration timeout,
+                          const std::stop_token& stop_token) try {
+  return verify_shared_files(cluster, download_listed_chain(cluster, entry, timeout), timeout, stop_token);
 } catch (const Error& error) {
   return error.get_status();
 }

@@ -30,9 +30,10 @@ Status check_shared_directory(const ClusterFile& cluster, const ClusterMap& map,
                               const Manifest& manifest, Duration timeout);
 
 /// Returns an error unless some server lists all files of `entry` and of its ancestors, which are on shared storage.
-/// The servers also verify the checksums of the first `verified_count` of these checkpoints, each a part of the files.
-Status check_chain_files(const ClusterFile& cluster, const CatalogEntry& entry, Duration timeout,
-                         size_t verified_count = 0, const std::stop_token& stop_token = {});
+Status check_chain_files(const ClusterFile& cluster, const CatalogEntry& entry, Duration timeout);
+/// Likewise, and the servers verify the checksums of those files, each a part of them.
+Status verify_chain_files(const ClusterFile& cluster, const CatalogEntry& entry, Duration timeout,
+                          const std::stop_token& stop_token = {});
 
 /// Returns the path under which `catalog` lists the directory `location`, or else `location`. With `id`, it does not
 /// examine the paths of other checkpoints.

@@ -103,7 +103,7 @@ CheckpointParent find_parent(const ClusterFile& cluster, const std::string& loca
   }
   const CheckpointCatalog catalog = call_manager<CatalogResponse>(cluster, CatalogRequest{}, timeout).catalog;
   const CatalogEntry entry = find_saved_entry(cluster, catalog, path, timeout);
-  if (const Status status = check_chain_files(cluster, entry, timeout, /*verified_count=*/SIZE_MAX); !status.is_ok())
+  if (const Status status = verify_chain_files(cluster, entry, timeout); !status.is_ok())
     throw_error(status.code, "the parent {:?} lacks files or has damaged ones: {}", entry.directory, status.message);
   return {entry.id, entry.directory};
 }

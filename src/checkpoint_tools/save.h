@@ -12,8 +12,6 @@ namespace chainps {
 
 /// How long checkpoint tools wait without progress.
 inline constexpr Duration kCheckpointTimeout = 60s;
-/// Starts the name of each periodic checkpoint.
-inline constexpr std::string_view kAutomaticCheckpointPrefix = "auto-";
 
 /// Has the servers write a checkpoint to `directory`, and returns once it is synced. It waits for a checkpoint in
 /// progress, and starts again when a server fails. Throws Error, also after `timeout` without progress or of failures.

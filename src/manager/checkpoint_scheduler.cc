@@ -61,13 +61,13 @@ void remove_obsolete_checkpoints(const ClusterFile& cluster, CatalogStore& store
   write_warning("cannot remove the failed or expired checkpoints: {}", error.what());
 }
 
-/// The removal of the parent, damage to it or a change of checkpoint_directory costs a whole checkpoint, and breaks no
-/// later one. Each checkpoint is read once, as a parent: to read all ancestors would cost as much as a whole one.
+/// Invariant: an increment builds only on files that have just been verified, because its save expires the intact
+/// checkpoints before them. Any failure, or a change of checkpoint_directory, costs a whole checkpoint.
 std::optional<CheckpointParent> choose_periodic_parent(const ClusterFile& cluster, const CheckpointCatalog& catalog,
                                                        Duration timeout, const std::stop_token& stop_token) {
   const CatalogEntry* entry = catalog.find_periodic_parent(cluster.checkpoint_increments);
   if (entry == nullptr || !is_in_directory(entry->directory, cluster.checkpoint_directory)) return std::nullopt;
-  const Status status = check_chain_files(cluster, *entry, timeout, /*verified_count=*/1, stop_token);
+  const Status status = verify_chain_files(cluster, *entry, timeout, stop_token);
   if (status.is_ok()) return CheckpointParent{entry->id, entry->directory};
   write_warning("the next checkpoint is whole, because {:?} cannot be its parent: {}", entry->directory,
                 status.message);

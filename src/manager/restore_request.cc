@@ -395,8 +395,9 @@ class RestoreSubmission {
   bool may_be_submitted_ = false;  // Remains true if the transaction throws.
   bool may_have_hold_ = false;
   /// Names the hold, and the checkpoint of the kept tables.
-  std::string temporary_location_ = join_location(resolve_location(cluster_.checkpoint_directory.native()),
-                                                  fmt::format("rollback-{:016x}", generate_random_id()));
+  std::string temporary_location_ =
+      join_location(resolve_location(cluster_.checkpoint_directory.native()),
+                    fmt::format("{}{:016x}", kRollbackCheckpointPrefix, generate_random_id()));
   Manifest manifest_;
   std::vector<CatalogEntry> chain_;  // The checkpoint, and then its ancestors.
   std::optional<CheckpointVerifier> verifier_;

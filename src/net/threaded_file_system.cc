@@ -159,9 +159,10 @@ class ThreadedFileSystem::Input final : public InputFile {
     parent_.submit_job(
         path_,
         [state = state_, directory = parent_.find_directory(), path = path_, bytes] {
+          // Invariant: a peer that names a checkpoint's file reaches no other through a link with that name.
           if (!state->file)
-            state->file =
-                directory ? directory->open_file(get_file_name(path), O_RDONLY) : chainps::open_file(path, O_RDONLY);
+            state->file = directory ? directory->open_file(get_file_name(path), O_RDONLY)
+                                    : chainps::open_file(path, O_RDONLY | O_NOFOLLOW);
           // An error closes the descriptor, because that of a network volume may be stale for good.
           FileDescriptor file = std::move(state->file);
           *bytes = read_file_range(file, path, state->offset, kMiB);

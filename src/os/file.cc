@@ -31,6 +31,8 @@ FileDescriptor::~FileDescriptor() {
 }
 
 FileDescriptor open_file(const std::filesystem::path& path, int flags, mode_t mode) {
+  if (path.native().find('\0') != std::string::npos)  // open(2) would ignore the rest.
+    throw_error(StatusCode::kInvalidArgument, "the path {:?} has a null character", path.native());
   FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, mode));
   if (!file) throw_errno("cannot open {}", path.native());
   return file;
@@ -103,7 +105,7 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view c
 }
 
 void publish_file(const std::filesystem::path& path, std::string_view content, mode_t mode) {
-  if (!StagedFile(path, content, mode).try_create_file() && read_file(path) != content)
+  if (!StagedFile(path, content, mode).try_create_file() && (is_symlink(path) || read_file(path) != content))
     throw_error(StatusCode::kConflict, "{:?} already exists", path.native());
 }
 

@@ -329,7 +329,7 @@ void S3Client::abort_uploads(const std::string& url) const {
     const std::vector<std::string> ids = page.list_texts(kResult, "Upload", "UploadId");
     for (size_t index = 0; index < keys.size(); ++index) {
       const std::string& key = keys[index];
-      if (is_directory ? key.substr(0, key.rfind('/') + 1) == name.key : key == name.key)
+      if (is_directory ? key.substr(0, key.rfind('/') + 1) == name.key && key.ends_with(".chainps") : key == name.key)
         abort_upload(fmt::format("{}{}/{}", kObjectScheme, name.bucket, key), ids[index]);
     }
     previous_query = call.query;

@@ -39,7 +39,8 @@ class S3Client {
   [[nodiscard]] bool try_create_object(const std::string& url, std::span<const Buffer> content) const;
   /// Throws kConflict if the object exists with another content.
   void publish_object(const std::string& url, const Buffer& content) const;
-  /// Also aborts its unfinished uploads. If `url` ends with a slash, it only aborts those in that directory.
+  /// Also aborts its unfinished uploads. If `url` ends with a slash, it only aborts those of the checkpoint files in
+  /// that directory.
   void remove_object(const std::string& url) const;
   /// Returns the sorted names of the objects and directories in the directory `url`.
   [[nodiscard]] std::vector<std::string> list_directory(const std::string& url) const;

@@ -161,6 +161,17 @@ def test_periodic_checkpoint_on_a_damaged_parent_is_whole(start_deployment, tmp_
     wait_until(damage_latest_increment)
 
 
+def test_periodic_checkpoint_on_a_damaged_earlier_ancestor_is_whole(start_deployment, tmp_path):
+    cluster = start_deployment("--checkpoint-dir", tmp_path / "checkpoints", "--checkpoint-increments", 100)
+    assign_value(cluster, 3)
+    wait_until(lambda: sum(entry["parent"] is not None for entry in list_checkpoints(cluster)) >= 2)
+    root = next(entry for entry in reversed(list_checkpoints(cluster)) if entry["parent"] is None)
+    path = min(Path(root["location"]).glob("range-*"))
+    path.write_bytes(path.read_bytes()[:-8] + bytes(8))
+    wait_until(lambda: not path.exists())  # It expires once a whole checkpoint has followed.
+    cluster.run_command("restore", pin_next_checkpoint(cluster, is_increment=True), "--verify-only")
+
+
 def test_pin_file_keeps_a_checkpoint_whose_pin_the_catalog_has_lost(cluster):
     start_one_server(cluster, "--checkpoint-interval", 0)
     assign_value(cluster, 3)
