@@ -164,7 +164,7 @@ class Exporter {
       }
     }
     run_pass("Converted", [&](size_t range_index) { write_range(layout, range_index); });
-    if (options_.hashes_files) summary.hashes = files_.hash_files();
+    if (options_.hashes_files) summary.content_hash = files_.hash_files();
     summary.path = files_.publish_files();
     return summary;
   }

@@ -42,15 +42,12 @@ class RowSource {
   virtual void read_range(size_t range_index, const RecordSink& sink) = 0;
 };
 
-/// The results of hash_file(), by location.
-using FileHashes = std::map<std::string, uint64_t>;
-
 struct ExportSummary {
   std::string path;  // Of the only file, or of the index.
   uint64_t row_count = 0;
   uint64_t deleted_id_count = 0;
   uint64_t byte_count = 0;
-  FileHashes hashes;  // Only with ExportOptions::hashes_files.
+  std::optional<uint64_t> content_hash;  // Only with ExportOptions::hashes_files. See TensorReader::hash_files().
 };
 
 /// Writes the values of `checkpoint` to safetensors files in `output_location`, which must be new or empty. The file

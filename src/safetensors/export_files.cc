@@ -89,10 +89,10 @@ void ExportFiles::write_bytes(const std::vector<ExportLayout::Extent>& tensor, u
   }
 }
 
-std::map<std::string, uint64_t> ExportFiles::hash_files() const {
-  std::map<std::string, uint64_t> hashes;
-  for (const std::string& name : names_) hashes[join_location(location_, name)] = hash_file(get_partial_path(name));
-  return hashes;
+uint64_t ExportFiles::hash_files() const {
+  uint64_t hash = 0;
+  for (const std::string& name : names_) hash += name == kIndexFileName ? 0 : hash_file(get_partial_path(name));
+  return hash;
 }
 
 std::string ExportFiles::publish_files() {

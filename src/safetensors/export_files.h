@@ -22,8 +22,8 @@ class ExportFiles {
   /// Thread-safe.
   void write_bytes(const std::vector<ExportLayout::Extent>& tensor, uint64_t offset,
                    std::span<const std::byte> bytes) const;
-  /// Returns hash_file() of each complete file, by its future location.
-  [[nodiscard]] std::map<std::string, uint64_t> hash_files() const;
+  /// Returns what TensorReader::hash_files() will. The files must be complete.
+  [[nodiscard]] uint64_t hash_files() const;
   /// Makes the files durable and visible, and returns the path of the last.
   std::string publish_files();
 

@@ -135,6 +135,12 @@ void TensorReader::attach_scales(const TableSpec& spec) {
   scale_keys_[values->first] = scales.key();
 }
 
+uint64_t TensorReader::hash_files(const std::function<void()>& before_read) const {
+  uint64_t hash = 0;
+  for (const RandomAccessFile& file : files_) hash += hash_file(file.get_location(), before_read);
+  return hash;
+}
+
 size_t TensorReader::get_value_bytes(const std::string& key) const {
   const std::string& dtype = header_.tensors.at(key).dtype;
   if (dtype == "F64") return sizeof(double);

@@ -19,6 +19,9 @@ class TensorReader {
   /// The union of the files' headers, with the parts of a tensor joined, and without the scales of int8 tables.
   [[nodiscard]] const SafetensorsHeader& get_header() const { return header_; }
 
+  /// Returns the sum of hash_file() of the safetensors files. The constructor has checked any index against them.
+  [[nodiscard]] uint64_t hash_files(const std::function<void()>& before_read) const;
+
   /// Returns the size of an element of the tensor, or 0 if read_values() cannot convert it to floating point.
   [[nodiscard]] size_t get_value_bytes(const std::string& key) const;
 

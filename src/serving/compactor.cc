@@ -3,13 +3,11 @@
 #include "base/log.h"
 #include "os/polling.h"
 #include "serving/compaction.h"
-#include "storage/storage.h"
 
 namespace chainps {
 
-Compactor::Compactor(const Publication& publication, std::vector<VersionManifest> path, FileHashes hashes,
-                     ExportOptions options)
-    : publication_(publication), path_(std::move(path)), hashes_(std::move(hashes)), options_(std::move(options)) {
+Compactor::Compactor(const Publication& publication, std::vector<VersionManifest> path, ExportOptions options)
+    : publication_(publication), path_(std::move(path)), options_(std::move(options)) {
   options_.stop_token = stop_source_.get_token();
   result_ = std::async(std::launch::async, &Compactor::compact_versions, this);
 }
@@ -29,7 +27,7 @@ ExportSummary Compactor::compact_versions() {
   std::vector<std::string> locations;
   locations.reserve(path_.size());
   for (const VersionManifest& manifest : path_) locations.push_back(publication_.get_location(manifest));
-  const VersionManifest manifest = get_manifest();
+  VersionManifest manifest = get_manifest();
   const auto wait_while_paused = [this] {
     while (TimePoint::clock::now() < resume_time_.load() && sleep_unless_stopped(options_.stop_token, 10ms)) {
     }
@@ -38,10 +36,9 @@ ExportSummary Compactor::compact_versions() {
   ExportSummary summary = publication_.write_export(manifest, [&](const std::string& location) {
     return compact_exports(locations, location, options_, wait_while_paused);
   });
-  // Invariant: no damage passes into a full version, which every later one would copy. The format has no checksums.
-  for (const auto& [location, hash] : hashes_) {
-    if (hash_file(location, wait_while_paused) != hash) throw_error(StatusCode::kDataLoss, "{} is damaged", location);
-  }
+  // Invariant: no damage passes into a full version, which every later one would copy.
+  for (const VersionManifest& input : path_) publication_.verify_export(input, wait_while_paused);
+  manifest.content_hash = summary.content_hash;
   publication_.add_version(manifest);
   if (report_line) {
     report_line(fmt::format("Compacted versions {} to {} in {:.1f} s: {} rows and {} bytes.", path_.front().version,

@@ -13,14 +13,13 @@ namespace chainps {
 /// previous full one. The destructor cancels it.
 class Compactor {
  public:
-  /// `path` is a full version and its deltas, and `hashes` are those of their files as they were written.
-  Compactor(const Publication& publication, std::vector<VersionManifest> path, FileHashes hashes,
-            ExportOptions options);
+  /// `path` is a full version and its deltas.
+  Compactor(const Publication& publication, std::vector<VersionManifest> path, ExportOptions options);
   ~Compactor() { stop_source_.request_stop(); }
   Compactor(const Compactor&) = delete;
   Compactor& operator=(const Compactor&) = delete;
 
-  /// Of the result.
+  /// Of the result, without its `content_hash`.
   [[nodiscard]] VersionManifest get_manifest() const;
   /// Leaves the disk to the next delta until `time`, or until the next call.
   void pause_until(TimePoint time) { resume_time_ = time; }
@@ -32,7 +31,6 @@ class Compactor {
 
   const Publication& publication_;
   const std::vector<VersionManifest> path_;
-  const FileHashes hashes_;
   ExportOptions options_;
   std::stop_source stop_source_;
   std::atomic<TimePoint> resume_time_ = TimePoint::min();

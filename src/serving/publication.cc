@@ -7,6 +7,7 @@
 
 #include "base/bounded_json.h"
 #include "base/containers.h"
+#include "safetensors/tensor_reader.h"
 
 namespace chainps {
 namespace {
@@ -56,7 +57,10 @@ VersionManifest Publication::read_manifest(uint64_t version, bool is_compacted) 
   try {
     const auto fields =
         parse_bounded_json(std::string_view(reinterpret_cast<const char*>(content.data()), content.size()));
-    return {version, {fields.at("checkpoint"), fields.at("parent_checkpoint"), fields.at("unix_time_s")}, is_compacted};
+    VersionManifest manifest{
+        version, {fields.at("checkpoint"), fields.at("parent_checkpoint"), fields.at("unix_time_s")}, is_compacted};
+    if (fields.contains("content_hash")) manifest.content_hash = fields.at("content_hash").get<uint64_t>();
+    return manifest;
   } catch (const nlohmann::json::exception& error) {
     throw_error(StatusCode::kDataLoss, "{} is not a valid manifest: {}", file.get_location(), error.what());
   }
@@ -93,6 +97,12 @@ std::string Publication::get_location(const VersionManifest& manifest) const {
   return join_location(location_, get_directory_name(manifest));
 }
 
+void Publication::verify_export(const VersionManifest& manifest, const std::function<void()>& before_read) const {
+  const std::string location = get_location(manifest);
+  if (manifest.content_hash && TensorReader(location).hash_files(before_read) != *manifest.content_hash)
+    throw_error(StatusCode::kDataLoss, "{} is damaged: its files lack the content_hash of their version", location);
+}
+
 ExportSummary Publication::write_export(const VersionManifest& manifest,
                                         const std::function<ExportSummary(const std::string&)>& export_version) const
     try {
@@ -109,7 +119,8 @@ void Publication::add_version(const VersionManifest& manifest) const {
                                  {"directory", get_directory_name(manifest)},
                                  {"checkpoint", manifest.origin.checkpoint},
                                  {"parent_checkpoint", manifest.origin.parent},
-                                 {"unix_time_s", manifest.origin.unix_time_s}};
+                                 {"unix_time_s", manifest.origin.unix_time_s},
+                                 {"content_hash", manifest.content_hash.value()}};
   publish_bytes(get_manifest_location(manifest.version, manifest.is_compacted), fields.dump(2) + "\n");
 }
 

@@ -10,6 +10,7 @@ struct VersionManifest {
   ExportOrigin origin;  // A delta's parent is the checkpoint of the previous version.
   /// Then the file is version-NUMBER-full.json, and describes all rows of a version that was first added as a delta.
   bool is_compacted = false;
+  std::optional<uint64_t> content_hash;  // Of its export, unless 0.4.0 has published it.
 
   [[nodiscard]] bool is_full() const { return origin.parent == CheckpointId{}; }
 };
@@ -36,6 +37,9 @@ class Publication {
   [[nodiscard]] std::vector<VersionManifest> find_path(const VersionList& list, CheckpointId checkpoint) const;
   /// Of the version's export.
   [[nodiscard]] std::string get_location(const VersionManifest& manifest) const;
+
+  /// Throws kDataLoss unless the version's export is as it was written. The safetensors format has no checksums.
+  void verify_export(const VersionManifest& manifest, const std::function<void()>& before_read) const;
 
   /// Calls `export_version` with that location, and removes the directory if it fails.
   ExportSummary write_export(const VersionManifest& manifest,

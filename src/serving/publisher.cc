@@ -1,13 +1,12 @@
 #include "serving/publisher.h"
 
-#include <condition_variable>
-
 #include "base/containers.h"
 #include "base/hash.h"
 #include "base/log.h"
 #include "checkpoint_tools/remote_files.h"
 #include "checkpoint_tools/removal.h"
 #include "client/blocking_calls.h"
+#include "os/polling.h"
 #include "os/temporary_directory.h"
 #include "os/unix_time.h"
 #include "serving/compactor.h"
@@ -83,10 +82,7 @@ class Publisher {
  private:
   /// Returns false if the publisher is to stop.
   bool sleep_until(PublishClock::time_point time) const {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any().wait_until(lock, stop_token_, time, [] { return false; });
-    return !stop_token_.stop_requested();
+    return sleep_unless_stopped(stop_token_, time - PublishClock::now());
   }
 
   /// A user or the lifecycle rule of a bucket may remove versions, and a new follower needs all since the full one.
@@ -105,7 +101,7 @@ class Publisher {
                         delta_bytes_ > std::max(kMaxDeltaBytesPerFullByte * full_bytes_, kMinCompactedDeltaBytes);
     if (compactor_ || !is_due || deltas_.empty() || published_count_ == options_.version_count) return;
     deltas_.insert(deltas_.begin(), last_full_);
-    compactor_.emplace(publication_, std::exchange(deltas_, {}), std::exchange(hashes_, {}), options_.export_options);
+    compactor_.emplace(publication_, std::exchange(deltas_, {}), options_.export_options);
     full_time_ = now;
     delta_bytes_ = 0;
   }
@@ -115,8 +111,8 @@ class Publisher {
     const std::optional<ExportSummary> summary = compactor_ ? compactor_->take_result() : std::nullopt;
     if (!summary) return;
     last_full_ = compactor_->get_manifest();
+    last_full_.content_hash = summary->content_hash;
     full_bytes_ = summary->byte_count;
-    hashes_.insert(summary->hashes.begin(), summary->hashes.end());
     compactor_.reset();
   } catch (const Error& error) {
     write_warning("cannot compact version {}: {}", compactor_->get_manifest().version, error.what());
@@ -145,7 +141,7 @@ class Publisher {
     // Invariant: `rows_` describes `parent_`. An export that fails has changed a part of them, so the next is full.
     parent_.reset();
     rows_.begin_version(checkpoint);
-    const VersionManifest version{last_version_ + 1, rows_.get_plan().origin};
+    VersionManifest version{last_version_ + 1, rows_.get_plan().origin};
     if (version.is_full()) compactor_.reset();
     const ExportSummary summary = publication_.write_export(
         version, [this](const std::string& location) { return export_rows(rows_, location, options_.export_options); });
@@ -153,9 +149,8 @@ class Publisher {
     if (version.is_full()) {
       full_time_ = start_time;
       full_bytes_ = summary.byte_count;
-      hashes_.clear();
     }
-    hashes_.insert(summary.hashes.begin(), summary.hashes.end());
+    version.content_hash = summary.content_hash;
     delta_bytes_ = version.is_full() ? 0 : delta_bytes_ + summary.byte_count;
     written_version_ = version;
     add_written_version();
@@ -199,8 +194,9 @@ class Publisher {
 
   /// It depends only on the output, so that the next publisher finds the files of one that was killed.
   [[nodiscard]] std::string get_checkpoint_location() const {
-    return join_location(resolve_location(cluster_.checkpoint_directory.native()),
-                         fmt::format("publish-{:016x}", hash_bytes(std::as_bytes(std::span(location_)), 0)));
+    return join_location(
+        resolve_location(cluster_.checkpoint_directory.native()),
+        fmt::format("{}{:016x}", kPublishCheckpointPrefix, hash_bytes(std::as_bytes(std::span(location_)), 0)));
   }
 
   void remove_checkpoint() const { remove_temporary_checkpoint(cluster_, get_checkpoint_location()); }
@@ -220,7 +216,6 @@ class Publisher {
   uint64_t full_bytes_ = 0;
   std::vector<VersionManifest> deltas_;  // Since the version of `compactor_`, or else since `last_full_`.
   uint64_t delta_bytes_ = 0;
-  FileHashes hashes_;  // Of the files that the next compaction reads.
   std::optional<Compactor> compactor_;
   uint64_t published_count_ = 0;
   bool is_superseded_ = false;
@@ -230,7 +225,7 @@ class Publisher {
 
 void publish_versions(const ClusterFile& cluster, const PublishOptions& options) {
   PublishOptions hashing_options = options;
-  hashing_options.export_options.hashes_files = options.version_count > 1;  // A single version is never compacted.
+  hashing_options.export_options.hashes_files = true;
   Publisher(cluster, hashing_options).run_loop();
 }
 

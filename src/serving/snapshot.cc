@@ -1,5 +1,6 @@
 #include "serving/snapshot.h"
 
+#include <future>
 #include <numeric>
 
 #include "base/containers.h"
@@ -34,6 +35,22 @@ void read_pull(const RowMap& table, const Snapshot::Pull& pull) {
                 std::ranges::max(pull.ids));
   }
   table.read_rows(pull.ids, pull.output);
+}
+
+/// Invariant: a follower serves no damaged value.
+Model load_version(const Publication& publication, const VersionManifest& manifest, const TableSelection& selection,
+                   const std::stop_token& stop_token) {
+  const std::string location = publication.get_location(manifest);
+  std::future<void> verification = std::async(std::launch::async | std::launch::deferred, [&] {
+    publication.verify_export(manifest, [&] {
+      if (stop_token.stop_requested()) throw_error(StatusCode::kCancelled, "loading {} was interrupted", location);
+    });
+  });
+  Model model = load_export(location, selection, stop_token);
+  verification.get();
+  if (model.origin != manifest.origin)
+    throw_error(StatusCode::kDataLoss, "{} has the files of another version", location);
+  return model;
 }
 
 }  // namespace
@@ -72,13 +89,12 @@ std::unique_ptr<Snapshot::Update> Snapshot::load_versions(CheckpointId checkpoin
                                                           const std::stop_token& stop_token) const {
   const Publication publication(location_);
   for (VersionList list = publication.list_versions();;) {
+    uint64_t loading_version = UINT64_MAX;
     try {
       std::unique_ptr<Update> update;
       for (const VersionManifest& manifest : publication.find_path(list, checkpoint)) {
-        Model model = load_export(publication.get_location(manifest), selection_, stop_token);
-        if (model.origin != manifest.origin) {
-          throw_error(StatusCode::kDataLoss, "{} has the files of another version", publication.get_location(manifest));
-        }
+        loading_version = manifest.version;
+        Model model = load_version(publication, manifest, selection_, stop_token);
         if (update) {
           update->model.apply_delta(model);
         } else {
@@ -88,6 +104,10 @@ std::unique_ptr<Snapshot::Update> Snapshot::load_versions(CheckpointId checkpoin
       }
       return update;
     } catch (const Error& error) {
+      // A compacted version replaces the damaged deltas that it includes.
+      if (error.get_code() == StatusCode::kDataLoss && !list.compacted_versions.empty() &&
+          list.compacted_versions.back() >= loading_version && std::exchange(checkpoint, {}) != CheckpointId{})
+        continue;
       // The publisher removes old versions only after it has added a full one.
       if (error.get_code() != StatusCode::kNotFound) throw;
       const std::vector<uint64_t> old_versions = std::exchange(list, publication.list_versions()).versions;

@@ -348,6 +348,40 @@ def test_compaction_does_not_copy_a_damaged_value(cluster, start_process, tmp_pa
     assert chainps.open_export(output).get_table("item").pull([0]).item() == 12345
 
 
+@pytest.mark.parametrize("options", [[], ["--max-shard-size=3KB"]])
+def test_follower_serves_no_damaged_value(cluster, start_process, tmp_path, options):
+    cluster.start("--replicas", 1, servers=1, ranges=1)
+    output = tmp_path / "published"
+    with chainps.connect(cluster.file) as client:
+        table = client.create_table("item", 1)
+        table.assign(np.arange(500), np.ones((500, 1), np.float32))
+        publisher = start_publisher(cluster, start_process, output, *options)
+        follower = chainps.open_export(output)
+        table.assign([0], [[12345]])
+    value = np.float32(12345).tobytes()
+    (path,) = wait_until(lambda: [path for path in output.glob("*/*.safetensors") if value in path.read_bytes()][:1])
+    wait_until(lambda: any(manifest["directory"] == path.parent.name for manifest in read_manifests(output)))
+    publisher.kill()
+    publisher.wait()
+    path.write_bytes(path.read_bytes().replace(value, np.float32(7).tobytes()))
+    for load_version in (follower.apply_deltas, lambda: chainps.open_export(output)):
+        with pytest.raises(chainps.DataLossError, match="is damaged"):
+            load_version()
+    assert follower.get_table("item").pull([0]).item() == 1
+
+
+def test_follower_reads_versions_without_a_content_hash(cluster, tmp_path):
+    """Release 0.4.0 wrote none."""
+    cluster.start("--replicas", 1, servers=1, ranges=1)
+    with chainps.connect(cluster.file) as client:
+        client.create_table("item", 1).assign([0], [[3]])
+    cluster.run_command("publish", "--output", output := tmp_path / "published", "--count=1")
+    (manifest,) = read_manifests(output)
+    del manifest["content_hash"]
+    (output / "version-0000000001.json").write_text(json.dumps(manifest))
+    assert chainps.open_export(output).get_table("item").pull([0]).item() == 3
+
+
 def test_follower_refuses_pulls_while_it_lacks_the_layers_of_its_rows(cluster, tmp_path):
     class RefusingTower(torch.nn.Linear):
         is_refusing = False

@@ -2,12 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
 #include <numeric>
 #include <random>
 
 #include "os/temporary_directory.h"
 #include "serving/compactor.h"
 #include "serving/model_loader.h"
+#include "serving/snapshot.h"
 
 namespace chainps {
 namespace {
@@ -111,14 +113,14 @@ class PublicationTest : public testing::Test {
   void add_versions(size_t count) {
     for (size_t index = 0; index < count; ++index) {
       source_.advance_version();
-      const VersionManifest manifest{++version_, source_.get_plan().origin};
-      export_rows(source_, publication_.get_location(manifest), {});
+      VersionManifest manifest{++version_, source_.get_plan().origin};
+      manifest.content_hash = export_rows(source_, publication_.get_location(manifest), options_).content_hash;
       publication_.add_version(manifest);
     }
   }
 
   void compact_versions() {
-    Compactor compactor(publication_, publication_.find_path(publication_.list_versions(), {}), {}, {});
+    Compactor compactor(publication_, publication_.find_path(publication_.list_versions(), {}), options_);
     while (!compactor.take_result()) std::this_thread::sleep_for(1ms);
   }
 
@@ -130,6 +132,14 @@ class PublicationTest : public testing::Test {
     return text;
   }
 
+  /// Changes the last byte of its tensors.
+  void damage_version(uint64_t version) const {
+    std::fstream file(publication_.get_location(publication_.read_manifest(version)) + "/" + kModelFileName);
+    const int byte = file.seekg(-1, std::ios::end).get();
+    file.seekp(-1, std::ios::end).put(static_cast<char>(byte ^ 1));
+  }
+
+  const ExportOptions options_{.hashes_files = true};
   TemporaryDirectory directory_{"chainps-test"};
   Publication publication_{directory_.get_path()};
   RandomVersions source_;
@@ -151,6 +161,19 @@ TEST_F(PublicationTest, OnlyAFollowerWhoseDeltasAreGoneLoadsAFullVersion) {
   EXPECT_EQ(describe_path(1), "full5 6 ");
   EXPECT_EQ(describe_path(2), "3 4 5 6 ");
   EXPECT_EQ(describe_path(4), "5 6 ");
+}
+
+TEST_F(PublicationTest, AFollowerReplacesADamagedDeltaByACompactedVersion) {
+  add_versions(1);
+  const std::unique_ptr<Snapshot> follower = Snapshot::open_export(directory_.get_path(), {}, {});
+  add_versions(2);
+  compact_versions();
+  EXPECT_TRUE(follower->load_update({})->model.is_delta());
+  damage_version(2);
+  EXPECT_FALSE(follower->load_update({})->model.is_delta());
+  add_versions(1);
+  damage_version(4);
+  EXPECT_THROW(std::ignore = follower->load_update({}), Error);
 }
 
 TEST_F(PublicationTest, FailedCompactionAddsAndRemovesNothing) {
