@@ -1,4 +1,4 @@
-"""Opens what the second and third releases stored. The stored ports are free in the tests' own network namespaces."""
+"""Opens what releases 0.2 to 0.4 stored. The stored ports are free in the tests' own network namespaces."""
 
 import shutil
 from pathlib import Path
@@ -8,11 +8,11 @@ from test_format_1 import CRASHED_CLUSTER_ROWS, copy_local_cluster, pull_rows
 
 import chainps
 
-# Rows 3 and 8, as both releases returned them after their last push.
+# Rows 3 and 8, as those releases returned them after their last push.
 EXPECTED_ROWS = CRASHED_CLUSTER_ROWS | {"adam": [[-1.9999992847442627, -1.9999992847442627], [0, 0]]}
 
 
-@pytest.mark.parametrize("fixture_name", ["format_2", "format_3"])
+@pytest.mark.parametrize("fixture_name", ["format_2", "format_3", "format_4"])
 @pytest.mark.parametrize(
     ("name", "is_etcd_wiped"),
     [

@@ -328,7 +328,7 @@ def test_verification_of_local_files_needs_no_running_node(namespace_cluster):
     assert "Verified" in namespace_cluster.run_command("restore", location, "--verify-only", "--timeout", 1).stdout
 
 
-@pytest.mark.parametrize("fixture_name", ["format_1", "format_2", "format_3"])
+@pytest.mark.parametrize("fixture_name", ["format_1", "format_2", "format_3", "format_4"])
 def test_checkpoint_of_each_release_is_restored_in_place(namespace_cluster, fixture_name):
     cluster = namespace_cluster
     start_cluster(cluster, thread_count=1)
