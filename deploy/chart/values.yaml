@@ -16,6 +16,9 @@ createSecrets: true
 # An existing ReadWriteMany claim for the checkpoints. Without one, each server writes them to its own volume.
 checkpointClaim: ""
 
+# "helm upgrade" refuses to restart a manager while another is down, because no failure is repaired meanwhile. This overrides it.
+forceManagerUpdate: false
+
 server:
   replicas: 6
   # A request only. A limit would pause the process for up to 100 ms at a time, which is the failure timeout.
@@ -26,7 +29,8 @@ server:
   # The volume bounds the rows too: each byte needs 4.5 bytes, or 8 with disk durability.
   storage: 32Gi
   storageClass: ""
-  # The seconds in which a server moves its replicas to other servers, or else saves them to its volume.
+  # The seconds in which a server moves its replicas to other servers, or else saves them to its volume. If three nodes
+  # or zones can shut down together, as spot machines do, set at most the time that the kubelet then grants to pods.
   gracePeriodSeconds: 300
   # The evictions that may be in progress. With node-local volumes an evicted pod waits for its node, so "kubectl drain" needs
   # this to be the number of servers on a node.

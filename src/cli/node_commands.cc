@@ -17,6 +17,8 @@
 #include "etcd/member_monitor.h"
 #include "etcd/membership.h"
 #include "etcd/stop_token.h"
+#include "launcher/etcd_supervision.h"
+#include "launcher/local_cluster.h"
 #include "manager/manager_process.h"
 #include "net/address.h"
 #include "os/resources.h"
@@ -201,6 +203,9 @@ void run_manager(const ControlNodeArguments& arguments, ManagerOptions options, 
                                      choose_etcd_directory(arguments, options.manager_index))]() mutable {
           return monitor.check_restart();
         });
+  } else if (const auto path = std::filesystem::absolute(arguments.cluster_file);
+             path.filename() == kClusterFileName && LocalCluster::exists(path.parent_path())) {
+    etcd_supervisor = supervise_etcd_members(path.parent_path(), /*is_detached=*/true);
   }
   const int signal_number = signals.wait_for_signal();
   if (!runs_etcd) return;

@@ -38,6 +38,13 @@ class MemberStarter {
       if (directory_.remove_new_cluster_mark()) return {};
       const EtcdDirectoryState state = state_server_->get_state();
       const EtcdMemberReports reports = survey_etcd_members(cluster_, member_index_, state);
+      if (has_successor_cluster(reports)) {
+        log_change("moves its data to the subdirectory 'replaced', because a new etcd cluster has replaced its own");
+        state_server_.reset();
+        tokens_.reset();
+        directory_.set_data_aside();
+        continue;
+      }
       const StopProof proof = tokens_->collect_proof(reports);
       if (proof == StopProof::kPending) continue;
       if (proof == StopProof::kValid) {
@@ -74,6 +81,17 @@ class MemberStarter {
   void log_change(const std::string& description) {
     if (std::exchange(logged_description_, description) == description) return;
     write_log("etcd member {} {}", member_index_, description);
+  }
+
+  /// Its data could otherwise restore the quorum of the replaced cluster.
+  [[nodiscard]] bool has_successor_cluster(const EtcdMemberReports& reports) const {
+    const uint64_t cluster_id = reports[member_index_].directory.log.cluster_id;
+    for (size_t index = 0; index < reports.size() && cluster_id != 0; ++index) {
+      if (reports[index].is_running() && reports[index].directory.log.cluster_id != cluster_id &&
+          is_in_successor_cluster(cluster_, index, cluster_id))
+        return true;
+    }
+    return false;
   }
 
   std::optional<EtcdPeerUrls> try_join_quorum(const EtcdMemberReports& reports) {

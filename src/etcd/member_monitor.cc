@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "etcd/keyspace.h"
 #include "etcd/membership.h"
+#include "etcd/recreation.h"
 #include "etcd/survey.h"
 
 namespace chainps {
@@ -11,6 +12,7 @@ namespace {
 
 /// Many times the duration of a start and an election.
 constexpr Duration kDeadlockTimeout = 10s;
+constexpr Duration kSuccessorCheckInterval = 3s;
 constexpr Duration kRecordCheckInterval = 10s;
 constexpr Duration kRecordReadTimeout = 1s;
 
@@ -26,12 +28,28 @@ bool has_corrupt_record(const ClusterFile& cluster, size_t member_index) try {
 }  // namespace
 
 bool EtcdMemberMonitor::check_restart() {
+  if (check_successor()) return true;
   if (!has_etcd_quorum(cluster_, member_index_)) {
     next_record_check_time_ = {};
     return check_quorum();
   }
   deadlock_time_.reset();
   return check_records();
+}
+
+// Members that were only cut off during `recover-etcd` keep their quorum, and the managers would alternate between two
+// etcd clusters.
+bool EtcdMemberMonitor::check_successor() {
+  if (TimePoint::clock::now() < next_successor_check_time_) return false;
+  const std::optional<EtcdMembership::LocalView> view = EtcdMembership::fetch_local_view(cluster_, member_index_);
+  for (size_t index = 0; view && index < cluster_.etcd_peers.size(); ++index) {
+    if (index == member_index_ || !is_in_successor_cluster(cluster_, index, view->cluster_id)) continue;
+    write_warning("etcd member {} restarts, because the new etcd cluster of member {} has replaced its own",
+                  member_index_, index);
+    return true;
+  }
+  next_successor_check_time_ = TimePoint::clock::now() + kSuccessorCheckInterval;
+  return false;
 }
 
 bool EtcdMemberMonitor::check_quorum() {

@@ -19,6 +19,7 @@ class EtcdMemberMonitor {
   bool check_restart();
 
  private:
+  bool check_successor();
   bool check_quorum();
   bool check_records();
 
@@ -27,6 +28,7 @@ class EtcdMemberMonitor {
   EtcdDirectory directory_;
   std::optional<TimePoint> deadlock_time_;  // Since when all members have answered, and none has had a quorum.
   TimePoint next_record_check_time_;
+  TimePoint next_successor_check_time_;
 };
 
 }  // namespace chainps

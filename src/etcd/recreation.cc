@@ -15,6 +15,15 @@ namespace chainps {
 namespace {
 
 constexpr Duration kRecreationTimeout = 30s;
+/// Outside the key prefix, which a restore clears. Its value has the id of each earlier etcd cluster, in brackets.
+constexpr const char* kPredecessorsKey = "chainps-etcd-predecessors";
+
+std::string format_predecessor(uint64_t cluster_id) { return fmt::format("[{}]", cluster_id); }
+
+std::string read_predecessors(EtcdConnection& etcd, Duration timeout) {
+  const nlohmann::json request = {{"key", encode_base64(kPredecessorsKey)}, {"serializable", true}};
+  return get_range_value(etcd.post_request("/v3/kv/range", request, timeout));
+}
 
 /// Runs etcd as the only member of its cluster, on ports that no manager or other member knows, and calls `action`.
 void run_private_etcd(const ClusterFile& cluster, EtcdCommandOptions options,
@@ -64,6 +73,8 @@ void recreate_etcd_cluster(const ClusterFile& cluster, size_t member_index, cons
       const auto response = etcd.post_request("/v3/kv/range", {{"key", entry.at("key")}}, kRecreationTimeout);
       values[entry.at("key")] = response.value("/kvs/0/value"_json_pointer, "");
     }
+    values[encode_base64(kPredecessorsKey)] = encode_base64(read_predecessors(etcd, kRecreationTimeout) +
+                                                            format_predecessor(directory.read_state().log.cluster_id));
   };
   const auto write_values = [&](EtcdConnection& etcd) {
     for (const auto& [key, value] : values) {
@@ -78,6 +89,13 @@ void recreate_etcd_cluster(const ClusterFile& cluster, size_t member_index, cons
   new_data.mark_as_new_cluster();
   directory.replace_data(new_data);
   remove_all(work_directory);
+}
+
+bool is_in_successor_cluster(const ClusterFile& cluster, size_t member_index, uint64_t cluster_id) try {
+  EtcdConnection connection(cluster, cluster.etcd_endpoints.at(member_index));
+  return read_predecessors(connection, 1s).find(format_predecessor(cluster_id)) != std::string::npos;
+} catch (const Error&) {
+  return false;
 }
 
 }  // namespace chainps

@@ -10,4 +10,9 @@ namespace chainps {
 /// that writes may have been lost, and the other members that their logs no longer apply.
 void recreate_etcd_cluster(const ClusterFile& cluster, size_t member_index, const EtcdDirectory& directory);
 
+/// Whether the running member `member_index` belongs to an etcd cluster that was recreated from `cluster_id`, directly
+/// or not. The members of `cluster_id` must then join it, even if they still have a quorum. False if it does not
+/// answer.
+bool is_in_successor_cluster(const ClusterFile& cluster, size_t member_index, uint64_t cluster_id);
+
 }  // namespace chainps

@@ -1,8 +1,11 @@
 #include "etcd/survey.h"
 
 #include <map>
+#include <ranges>
 #include <set>
 
+#include "base/containers.h"
+#include "base/error.h"
 #include "etcd/membership.h"
 #include "wire/codec.h"
 
@@ -43,19 +46,36 @@ void survey_waiting_members(const ClusterFile& cluster, EtcdMemberReports& repor
   while (!collector.pending_indexes.empty() && TimePoint::clock::now() < deadline) loop.run_iteration(50ms);
 }
 
+using EtcdViews = std::map<size_t, EtcdMembership::LocalView>;  // By the index of a running member.
+
+/// Until a joining member has received a log entry, its view is its command line, in which everybody votes. It cannot
+/// have been promoted by then, and it knows no cluster version.
+bool is_learner_without_log(const ClusterFile& cluster, const EtcdViews& views, size_t member_index) try {
+  const auto lists_learner = [&](const EtcdMembership::LocalView& view) {
+    const auto* member = find_element(view.members, member_index, &EtcdMembership::Member::index);
+    return member != nullptr && member->is_learner;
+  };
+  return std::ranges::any_of(views | std::views::values, lists_learner) &&
+         !has_etcd_cluster_version(cluster, member_index);
+} catch (const Error&) {
+  return false;
+}
+
 void survey_running_members(const ClusterFile& cluster, EtcdMemberReports& reports) {
+  EtcdViews views;
+  for (size_t index = 0; index < reports.size(); ++index) {
+    if (reports[index].phase != EtcdMemberPhase::kUnreachable) continue;
+    if (auto view = EtcdMembership::fetch_local_view(cluster, index)) views[index] = *std::move(view);
+  }
   // A member that replays its log passes through old configurations, so it is a voter if any member says so.
   std::set<size_t> voter_indexes;
-  for (size_t index = 0; index < reports.size(); ++index) {
-    EtcdMemberReport& report = reports[index];
-    if (report.phase != EtcdMemberPhase::kUnreachable) continue;
-    const std::optional<EtcdMembership::LocalView> view = EtcdMembership::fetch_local_view(cluster, index);
-    if (!view) continue;
-    report = {EtcdMemberPhase::kLearner, {{.cluster_id = view->cluster_id}}};
-    for (const EtcdMembership::Member& member : view->members) {
+  for (const auto& [index, view] : views) {
+    reports[index] = {EtcdMemberPhase::kLearner, {{.cluster_id = view.cluster_id}}};
+    const bool is_view_valid = !is_learner_without_log(cluster, views, index);
+    for (const EtcdMembership::Member& member : view.members) {
       if (member.is_learner) continue;
-      voter_indexes.insert(member.index);
-      ++report.voter_count;
+      if (is_view_valid) voter_indexes.insert(member.index);
+      ++reports[index].voter_count;
     }
   }
   for (const size_t index : voter_indexes) {

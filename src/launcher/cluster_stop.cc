@@ -62,8 +62,11 @@ bool is_cluster_blocked(const ClusterFile& cluster, const ClusterRecord& record)
 void restart_required_nodes(const fs::path& data_directory, const ClusterFile& cluster, ClusterRecord& record) try {
   const auto has_ended = [](const LocalNode& node) { return !is_running(node.process); };
   const auto first_ended_node = std::ranges::find_if(record.nodes, has_ended);  // The servers are the last nodes.
-  if (first_ended_node == record.nodes.end() || !has_running_node(record, NodeRole::kServer)) return;
-  const bool restarts_servers = first_ended_node->role == NodeRole::kEtcd || is_cluster_blocked(cluster, record);
+  const bool has_own_server = has_running_node(record, NodeRole::kServer);
+  // While etcd runs, the cluster has not crashed as a whole, and only a manager can find servers from `chainps server`.
+  if (first_ended_node == record.nodes.end() || !(has_own_server || has_running_node(record, NodeRole::kEtcd))) return;
+  const bool restarts_servers =
+      has_own_server && (first_ended_node->role == NodeRole::kEtcd || is_cluster_blocked(cluster, record));
   for (LocalNode& node : record.nodes) {
     if (has_ended(node) && (node.role != NodeRole::kServer || restarts_servers))
       spawn_node(data_directory / kClusterFileName, record, node, /*is_detached=*/true);

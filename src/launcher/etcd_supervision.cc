@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "etcd/configuration.h"
 #include "etcd/member_monitor.h"
@@ -19,9 +21,19 @@ std::filesystem::path get_kill_marker_path(const std::filesystem::path& data_dir
   return data_directory / kEtcdDirectoryName / fmt::format("{}.{}.killed", node.name, node.process.pid);
 }
 
+/// The nodes of a detached cluster outlive a killed launcher, and its first running manager then takes over.
+ProcessId find_supervisor(const ClusterRecord& record) {
+  if (is_running(record.launcher) || !record.options.is_detached || record.phase != ClusterPhase::kStarted)
+    return record.launcher;
+  const auto manager = std::ranges::find_if(
+      record.nodes, [](const LocalNode& node) { return node.role == NodeRole::kManager && is_running(node.process); });
+  return manager != record.nodes.end() ? manager->process : ProcessId{};
+}
+
 std::optional<ClusterRecord> read_supervised_record(const std::filesystem::path& data_directory) {
   std::optional<ClusterRecord> record = ClusterRecord::read(data_directory);
-  if (!record || record->launcher != get_current_process() || record->directory_id != get_directory_id(data_directory))
+  if (!record || find_supervisor(*record) != get_current_process() ||
+      record->directory_id != get_directory_id(data_directory))
     return std::nullopt;
   return record;
 }

@@ -46,14 +46,19 @@ ClusterFile NodePlanner::plan_cluster(const fs::path& data_directory, ClusterRec
 
   reservations_.clear();
   const auto try_reserve = std::bind_front(&NodePlanner::try_reserve_address, this);
-  if (is_beside_original || cluster.managers.empty() || !exists(cluster.etcd_key_file) ||
-      !std::ranges::all_of(cluster.managers, try_reserve) || !std::ranges::all_of(cluster.etcd_peers, try_reserve) ||
-      !std::ranges::all_of(cluster.etcd_endpoints, try_reserve)) {
-    if (!cluster.managers.empty() && record.has_model()) {
-      write_warning("{}, so it moves to new addresses; renew any copy of its cluster file",
-                    is_beside_original ? "the cluster is a copy of another" : "a port of the cluster is in use");
-    }
-    choose_control_addresses(data_directory, cluster);
+  // A waiting worker needs only one of the managers' addresses, so each is kept unless its own port is in use.
+  const std::vector<std::string> previous_managers = cluster.managers;
+  if (is_beside_original) cluster.managers.clear();
+  cluster.managers.resize(kLocalManagerCount);
+  for (std::string& address : cluster.managers) address = reserve_address(address);
+  const bool moves_etcd = is_beside_original || previous_managers.empty() || !exists(cluster.etcd_key_file) ||
+                          !std::ranges::all_of(cluster.etcd_peers, try_reserve) ||
+                          !std::ranges::all_of(cluster.etcd_endpoints, try_reserve);
+  if (moves_etcd) choose_etcd_addresses(data_directory, cluster);
+  if ((moves_etcd || cluster.managers != previous_managers) && !previous_managers.empty() && record.has_model()) {
+    write_warning("{} to new addresses; renew any copy of its cluster file",
+                  is_beside_original ? "the cluster is a copy of another, so it moves"
+                                     : "a port of the cluster is in use, so some nodes move");
   }
   cluster.write(path);
 
@@ -92,16 +97,15 @@ LocalNode& NodePlanner::add_server(ClusterRecord& record, bool is_spare, const L
 }
 
 // etcd stores its members' addresses. A member that alone has data copies its records into a new etcd cluster.
-void NodePlanner::choose_control_addresses(const fs::path& data_directory, ClusterFile& cluster) {
+void NodePlanner::choose_etcd_addresses(const fs::path& data_directory, ClusterFile& cluster) {
   std::multimap<EtcdLogPosition, EtcdDirectory, std::greater<>> directories;
   std::vector<EtcdAddresses> members(kLocalManagerCount);
-  cluster.managers = cluster.etcd_endpoints = cluster.etcd_peers = {};
+  cluster.etcd_endpoints = cluster.etcd_peers = {};
   for (size_t index = 0; index < kLocalManagerCount; ++index) {
     const EtcdDirectory directory(data_directory / kEtcdDirectoryName / get_etcd_member_name(index));
     if (const EtcdDirectoryState state = directory.read_state(); state.has_data())
       directories.emplace(state.log.last_position, directory);
     members[index] = {reserve_address(), reserve_address()};
-    cluster.managers.push_back(reserve_address());
   }
   if (!directories.empty()) directories.erase(directories.begin());
   for (const auto& [position, directory] : directories) directory.set_data_aside();
@@ -151,6 +155,8 @@ ProcessSpec make_process_spec(const fs::path& cluster_file, const LocalClusterOp
   if (options.failure_domain_count > 0)
     command.push_back(fmt::format("--failure-domain=domain-{}", index % options.failure_domain_count));
   if (node.is_spare) command.emplace_back("--spare");
+  // Its stop discards the model, so no push should wait for a background save.
+  if (options.is_temporary && options.server_arguments.empty()) command.emplace_back("--grace-period=0");
   command.insert(command.end(), options.server_arguments.begin(), options.server_arguments.end());
   const std::vector<int>& cpus = options.server_cpus;
   for (size_t thread_index = 0; !cpus.empty() && thread_index < thread_count; ++thread_index)

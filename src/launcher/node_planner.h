@@ -21,7 +21,7 @@ class NodePlanner {
   LocalNode& add_server(ClusterRecord& record, bool is_spare, const LocalNode& previous_node = {});
 
  private:
-  void choose_control_addresses(const std::filesystem::path& data_directory, ClusterFile& cluster);
+  void choose_etcd_addresses(const std::filesystem::path& data_directory, ClusterFile& cluster);
   bool try_reserve_address(const std::string& address);
   /// Returns `preferred_address` if it is free, and otherwise a new one.
   std::string reserve_address(const std::string& preferred_address = "");

@@ -62,10 +62,12 @@ bool lacks_own_files(const StatusResponse& response, const std::vector<LocalNode
                  ->is_reachable;
            });
   };
-  return response.store_status.is_ok() &&
-         std::ranges::count(response.servers, true, &ServerStatus::is_reachable) >=
-             std::ranges::count(nodes, NodeRole::kServer, &LocalNode::role) &&
-         std::ranges::any_of(response.map.ranges, lacks_files);
+  if (std::ranges::count(response.servers, true, &ServerStatus::is_reachable) <
+      std::ranges::count(nodes, NodeRole::kServer, &LocalNode::role))
+    return false;
+  // After a wipe of etcd, the managers wait for a server that has the map. Nothing names any but those of `nodes`.
+  if (response.map.version == kNoMapVersion) return response.store_status.code == StatusCode::kDataLoss;
+  return response.store_status.is_ok() && std::ranges::any_of(response.map.ranges, lacks_files);
 }
 
 /// Progress is a change in the result of `get_progress`.

@@ -12,6 +12,7 @@ import collections
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -274,3 +275,21 @@ def test_release_that_is_installed_again_continues(release):
     with pytest.raises(subprocess.CalledProcessError):
         release.kubernetes.run_kubectl("apply", "-f", "-", input=manifests)
     assert release.read_secrets() == secrets
+
+
+def test_update_of_the_managers_is_refused_while_the_first_is_down(release):
+    release.install()
+    pids = release.kubernetes.list_container_pids("chainps-manager-0")
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    release.kubernetes.run_kubectl("wait", "pod/chainps-manager-0", "--for=condition=Ready=false", "--timeout=60s")
+    pod_uids = release.list_pod_uids()
+    command = ["helm", "upgrade", "chainps", ROOT / "deploy" / "chart", "--kubeconfig", release.kubernetes.kubeconfig]
+    result = subprocess.run([*command, "--reuse-values", "--set=manager.memory=3Gi"], capture_output=True, text=True)
+    assert result.returncode != 0 and "chainps-manager-0 is not ready" in result.stderr
+    subprocess.run([*command, "--reuse-values", "--set=server.maxUnavailable=2"], check=True)  # It restarts no manager.
+    assert release.list_pod_uids() == pod_uids
+    kill_processes(pids)
+    release.wait_until_pods_are_ready()
+    release.apply_values({"manager.memory": "3Gi"})
+    release.check_training()

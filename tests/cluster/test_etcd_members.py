@@ -160,6 +160,25 @@ def test_operator_recovers_etcd_from_the_most_advanced_remaining_member(namespac
     assert run_trainer(cluster, 5) == 10
 
 
+def test_members_that_were_cut_off_join_the_recovered_etcd(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(servers=4)
+    run_trainer(cluster, 5)
+    recovered_name, *old_names = cluster.managers
+    cluster.network.cut_links(old_names, [recovered_name, "client", *cluster.servers], verdict="reset")
+    cluster.kill_nodes(recovered_name)
+    host = cluster.hosts[recovered_name]
+    host.run_command("chainps", "recover-etcd", "--accept-data-loss", "--cluster", host.directory / "cluster.toml")
+    cluster.start_nodes(recovered_name)
+    wait_for_etcd(cluster, 0, "/v3/kv/put")
+    assert run_trainer(cluster, 5) == 10
+    cluster.network.heal_links()
+    for index in range(3):
+        wait_until(lambda index=index: "kvs" in wait_for_etcd(cluster, index))
+    cluster.wait_until_ready()
+    assert run_trainer(cluster, 5) == 15
+
+
 @pytest.mark.parametrize(
     "lose_records", [restore_directories, overwrite_directories, overwrite_directories_with_times, wipe_directories]
 )
@@ -226,6 +245,8 @@ def test_etcd_regains_a_quorum_after_a_voter_fails_while_the_third_member_joins(
         wipe_directories(cluster, "manager-1")
     cluster.start_nodes("manager-1")
     assert run_trainer(cluster, 5, timeout=90) == 10
+    # A new etcd counts as a rollback, after which one crashed server would need an operator.
+    assert is_emptied or not any("etcd cluster from its data" in cluster.read_log(name) for name in cluster.managers)
 
 
 def test_member_with_a_corrupt_record_is_skipped_and_replaced(namespace_cluster):

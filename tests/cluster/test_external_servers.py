@@ -48,12 +48,14 @@ def replace_own_servers(cluster, start_servers):
     return servers
 
 
-@pytest.mark.parametrize("state", ["serving", "managers paused", "stopped"])
+@pytest.mark.parametrize("state", ["serving", "managers paused", "managers killed", "stopped"])
 def test_down_saves_a_model_that_only_external_servers_have(cluster, start_servers, state):
     servers = replace_own_servers(cluster, start_servers)
     push_row(cluster)
     if state == "managers paused":
         cluster.control_nodes("pause", "manager-0", "manager-1", "manager-2")
+    elif state == "managers killed":
+        cluster.control_nodes("kill", "manager-0", "manager-1", "manager-2")
     elif state == "stopped":
         cluster.run_command("stop")
     for _ in range(2):
@@ -64,10 +66,10 @@ def test_down_saves_a_model_that_only_external_servers_have(cluster, start_serve
     assert push_row(cluster) == 2
 
 
-def test_down_without_managers_reports_no_success_and_ends_no_external_server(cluster, start_servers):
+def test_down_without_managers_and_etcd_reports_no_success_and_ends_no_external_server(cluster, start_servers):
     replace_own_servers(cluster, start_servers)
     push_row(cluster)
-    cluster.control_nodes("kill", "manager-0", "manager-1", "manager-2")
+    cluster.control_nodes("kill", "manager-0", "manager-1", "manager-2", "etcd-0", "etcd-1", "etcd-2")
     assert "may be lost" in run_down(cluster, expect_success=False).stderr
     run_up(cluster)
     assert push_row(cluster) == 2

@@ -173,11 +173,15 @@ def test_cluster_moves_to_new_addresses_if_a_port_is_taken(cluster, key):
     cluster.start("--threads", 1, ranges=3)
     push_row(cluster)
     cluster_id = cluster.get_status()["cluster_id"]
-    cluster.stop()
-    address = read_cluster_file(cluster.file)[key][1]
-    with socket.create_server(("127.0.0.1", int(address.split(":")[1]))):
-        assert "new addresses" in run_up(cluster).stderr
-        assert push_row(cluster) == 2
+    with chainps.connect(cluster.file, "waiting worker") as client:
+        table = client.create_table("other", 1, chainps.SGD(lr=1))
+        cluster.stop()
+        address = read_cluster_file(cluster.file)[key][1]
+        with socket.create_server(("127.0.0.1", int(address.split(":")[1]))):
+            assert "new addresses" in run_up(cluster).stderr
+            assert push_row(cluster) == 2
+            table.push([0], [[-1.0]])
+            assert table.pull([0])[0, 0] == 1
     assert cluster.get_status()["cluster_id"] == cluster_id
 
 
@@ -219,6 +223,18 @@ def test_up_and_down_ignore_an_unreadable_lost_and_found(cluster, node_directory
     assert push_row(cluster) == 2
     run_commands(["down", "--discard"])
     directory.rmdir()
+
+
+def test_etcd_regains_its_quorum_after_the_launcher_was_killed(cluster):
+    cluster.start("--threads", 1, ranges=3)
+    push_row(cluster)
+    kill_processes(list_pids(b"up\0--detach\0--data-dir\0" + bytes(cluster.data_directory)))
+    cluster.control_nodes("kill", "manager-0", "etcd-0", "etcd-1")
+    for name in ("etcd-0", "etcd-1"):
+        wait_until(lambda name=name: not list_pids(cluster.data_directory / "etcd" / name))
+        shutil.rmtree(cluster.data_directory / "etcd" / name)
+    cluster.control_nodes("restart", "etcd-0", "etcd-1")
+    assert push_row(cluster) == 2
 
 
 def test_detached_cluster_outlives_its_launcher(cluster):
@@ -367,12 +383,11 @@ def test_edit_of_the_durability_in_the_cluster_file_applies(cluster):
         crash_cluster(cluster)
 
 
-@pytest.mark.xfail(reason="without a map, only the stall timeout ends the start", raises=subprocess.TimeoutExpired)
 def test_up_reports_a_lost_model_promptly_after_etcd_was_wiped(cluster):
     cluster.start("--threads", 1, ranges=3)
     push_row(cluster)
     crash_cluster(cluster)
     for path in cluster.data_directory.glob("etcd/etcd-?"):
         shutil.rmtree(path)
-    result = run_chainps("up", "--data-dir", cluster.data_directory, expect_success=False, timeout=30)
+    result = run_chainps("up", "--data-dir", cluster.data_directory, expect_success=False, timeout=TIMEOUT_S)
     assert "--restore" in result.stderr

@@ -82,3 +82,21 @@ def test_absolute_names_and_bindv6only(namespace_cluster):
     cluster.start_nodes(*cluster.node_commands)
     wait_until(lambda: sum("has caught up and votes" in cluster.read_log(name) for name in cluster.managers) == 2)
     check_failover(cluster)
+
+
+@pytest.mark.large
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize(
+    "timeout_s",
+    [1, pytest.param(5, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd's join times out"))],
+)
+def test_etcd_gets_three_voters_while_the_first_name_server_is_dead(namespace_cluster, timeout_s):
+    """`timeout_s` is that of resolv.conf, whose default is 5."""
+    cluster = namespace_cluster
+    cluster.configure_nodes()
+    for name in cluster.node_commands:
+        path = cluster.hosts[name].hosts_file.with_name("resolv.conf")
+        path.write_text(f"options timeout:{timeout_s}\nnameserver 198.18.0.98\n" + path.read_text())
+    cluster.start_nodes(*cluster.managers)
+    for name in cluster.managers[1:]:
+        wait_until(lambda name=name: "has caught up and votes" in cluster.read_log(name))

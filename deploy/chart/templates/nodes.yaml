@@ -9,6 +9,11 @@ kind: StatefulSet
 metadata:
   name: {{ $.Release.Name }}-{{ $role }}
   labels: {{- $labels | nindent 4 }}
+  {{- if not $isServer }}
+  annotations:
+    checksum/pods: {{ include "chainps.managerChecksum" $ | quote }}
+  {{- include "chainps.checkManagerUpdate" $ }}
+  {{- end }}
 spec:
   serviceName: {{ $.Release.Name }}
   replicas: {{ ternary $values.replicas 3 $isServer | int }}
