@@ -38,7 +38,8 @@ Json describe_server(const StatusResponse& response, const ServerStatus& server)
           {"rows", count_rows(server)},
           {"allocated_bytes", server.allocated_bytes},
           {"memory_limit_bytes", server.memory_limit_bytes},
-          {"missing_save_bytes", server.missing_save_bytes}};
+          {"missing_save_bytes", server.missing_save_bytes},
+          {"late_save_bytes", server.late_save_bytes}};
 }
 
 Json describe_range(const StatusResponse& response, const RangeConfig& range) {

@@ -103,6 +103,11 @@ std::string format_warnings(const StatusReport& report) {
       text += fmt::format("Warning: {} could not save its replicas at a stop. Free {} bytes in its data directory.\n",
                           replace_control_characters(server.info.name), server.missing_save_bytes);
     }
+    if (server.late_save_bytes > 0) {
+      text +=
+          fmt::format("Warning: {} could not save within its grace period. Its background save is {} bytes behind.\n",
+                      replace_control_characters(server.info.name), server.late_save_bytes);
+    }
   }
   for (const LocalNode& node : report.local_nodes) {
     if (node.role != NodeRole::kServer && !is_running(node.process)) {

@@ -50,7 +50,8 @@ std::string get_file_name(const std::string& path) { return path.substr(path.rfi
 class ThreadedFileSystem::Output final : public OutputFile {
  public:
   Output(ThreadedFileSystem& parent, std::string path) : parent_(parent), path_(std::move(path)) {
-    parent_.submit_job(path_, [state = state_, directory = parent_.find_directory(), path = path_] {
+    parent_.submit_job(path_, [&parent, state = state_, directory = parent_.find_directory(), path = path_] {
+      parent.prepare_write(0);
       state->run_unless_failed(
           [&] { directory ? state->file.emplace(directory, get_file_name(path)) : state->file.emplace(path); });
     });
@@ -65,7 +66,7 @@ class ThreadedFileSystem::Output final : public OutputFile {
 
   void take_reserved_space(uint64_t byte_count) override {
     if (const SpaceReservation* reservation = parent_.reservation_)
-      parent_.submit_job(path_, [=] { reservation->release_held_bytes(byte_count); });
+      parent_.submit_job(path_, [=] { reservation->get_holder().release_bytes(byte_count); });
   }
 
   void make_volatile() override {
@@ -83,8 +84,11 @@ class ThreadedFileSystem::Output final : public OutputFile {
     submit_batch();
     parent_.submit_job(
         path_,
-        [state = state_] {
-          state->run_unless_failed([&] { state->file->sync_file(); });
+        [&parent = parent_, state = state_] {
+          state->run_unless_failed([&] {
+            parent.prepare_write(0);
+            state->file->sync_file();
+          });
           throw_if_error(state->status);
           if (!state->is_closed) state->free_bytes = state->file->get_free_bytes();
         },
@@ -130,8 +134,11 @@ class ThreadedFileSystem::Output final : public OutputFile {
         state->run_unless_failed([&] { check_free_space(path, byte_count, reservation); });
       });
     }
-    parent_.submit_job(path_, [state = state_, batch = std::exchange(batch_, {}), byte_count] {
-      state->run_unless_failed([&] { state->file->append_buffers(batch); });
+    parent_.submit_job(path_, [&parent = parent_, state = state_, batch = std::exchange(batch_, {}), byte_count] {
+      state->run_unless_failed([&] {
+        parent.prepare_write(byte_count);
+        state->file->append_buffers(batch);
+      });
       state->queued_bytes -= byte_count;
     });
   }
@@ -207,7 +214,8 @@ void ThreadedFileSystem::replace_file(const std::string& path, Buffer content,
                                       std::function<void(const Status&)> callback) {
   submit_job(
       path,
-      [directory = find_directory(), path, content = std::move(content)] {
+      [this, directory = find_directory(), path, content = std::move(content)] {
+        prepare_write(content.size());
         directory ? directory->replace_file(get_file_name(path), content.get_bytes())
                   : write_content(write_file_atomically, path, content);
       },
@@ -255,6 +263,10 @@ void ThreadedFileSystem::measure_free_bytes(const std::string& path, const std::
         if (directory) *free_bytes = directory->get_free_bytes();
       },
       [this, free_bytes, callback](const Status&) { callback(subtract_reservation(*free_bytes)); });
+}
+
+void ThreadedFileSystem::prepare_write(uint64_t byte_count) const {
+  if (reservation_ != nullptr && get_directory_) reservation_->get_holder().prepare_write(byte_count);
 }
 
 uint64_t ThreadedFileSystem::subtract_reservation(uint64_t free_bytes) const {

@@ -46,6 +46,8 @@ class ThreadedFileSystem final : public FileSystem {
     return get_directory_ ? get_directory_() : nullptr;
   }
 
+  /// See SpaceReservation::Holder. Only jobs call it.
+  void prepare_write(uint64_t byte_count) const;
   /// `free_bytes` is that of the file system of the directory provider, or UINT64_MAX.
   [[nodiscard]] uint64_t subtract_reservation(uint64_t free_bytes) const;
 

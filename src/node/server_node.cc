@@ -431,7 +431,8 @@ ServerHeartbeat ServerNode::build_heartbeat() const {
           .full_server = context_.memory_refusals.find_full_server(context_.transport.get_time()),
           .memory_refusal_count = context_.memory_refusals.count,
           .min_client_version = clients_.get_min_protocol_version(),
-          .missing_save_bytes = missing_save_bytes_};
+          .missing_save_bytes = missing_save_bytes_,
+          .late_save_bytes = late_save_bytes_};
 }
 
 }  // namespace chainps

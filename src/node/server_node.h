@@ -66,6 +66,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   /// Reports an error of the whole data directory like a failed write of this thread.
   void record_write_error(const Status& status) { directory_.record_write_error(status); }
   void set_missing_save_bytes(uint64_t byte_count) { missing_save_bytes_ = byte_count; }
+  void set_late_save_bytes(uint64_t byte_count) { late_save_bytes_ = byte_count; }
   /// False during a restore. Only thread 0 knows it.
   [[nodiscard]] bool has_admitted_worker() const { return registry_.get_highest_owner() != 0; }
   [[nodiscard]] bool is_stopping() const { return stop_.has_value(); }
@@ -115,6 +116,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   MapVersion refused_map_version_{};
   std::string map_error_;
   uint64_t missing_save_bytes_ = 0;
+  uint64_t late_save_bytes_ = 0;
   Registry registry_;
   const RegistryVersion inherited_registry_version_ = registry_.get_version();
   TimedFileSystem file_system_;

@@ -4,7 +4,6 @@
 
 #include <atomic>
 #include <cstdint>
-#include <functional>
 
 namespace chainps {
 
@@ -12,21 +11,26 @@ namespace chainps {
 /// Thread-safe.
 class SpaceReservation {
  public:
-  /// `release` frees that much of any further space that a file holds for the save.
-  explicit SpaceReservation(
-      dev_t device, std::function<void(uint64_t)> release = [](uint64_t) {})
-      : device_(device), release_(std::move(release)) {}
+  /// Keeps further space allocated for the save. The methods may block on the disk.
+  class Holder {
+   public:
+    virtual ~Holder() = default;
+    /// Frees `byte_count` for a snapshot that takes the place of a part of the save.
+    virtual void release_bytes(uint64_t byte_count) = 0;
+    /// Call it just before each write to the data directory. Once the save has begun, it frees the space of that write.
+    virtual void prepare_write(uint64_t byte_count) = 0;
+  };
 
-  /// It may block on the disk.
-  void release_held_bytes(uint64_t byte_count) const { release_(byte_count); }
+  SpaceReservation(dev_t device, Holder& holder) : device_(device), holder_(holder) {}
 
+  [[nodiscard]] Holder& get_holder() const { return holder_; }
   void set_byte_count(uint64_t byte_count) { byte_count_ = byte_count; }
   [[nodiscard]] uint64_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] dev_t get_device() const { return device_; }
 
  private:
   dev_t device_;
-  std::function<void(uint64_t)> release_;
+  Holder& holder_;
   std::atomic<uint64_t> byte_count_ = 0;
 };
 

@@ -18,8 +18,12 @@ namespace {
 /// The rest of the grace period is for the workers of `chainps run`, the logs, and the replicas that the drains of
 /// other servers add.
 constexpr double kFirstCopyTimeFraction = 0.6;
-/// A disk is measured only if the first copies would not fit at this rate.
-constexpr double kAssumedDiskBytesPerSecond = 100e6;
+/// Beyond this, a stop is taken to be late. The difference covers the growth until the next snapshots are complete.
+constexpr double kLateTimeFraction = 0.9;
+/// A disk is measured only if the first copies would not fit at this rate, in equal shares for at least so many
+/// servers.
+constexpr double kAssumedDiskBytesPerSecond = 40e6;
+constexpr uint32_t kMinAssumedServerCount = 10;
 /// A thread encodes a snapshot at least this fast.
 constexpr double kThreadSaveBytesPerSecond = 500e6;
 constexpr int kMaxDiskMeasurementCount = 3;
@@ -28,18 +32,20 @@ constexpr Duration kDiskMeasurementDuration = 500ms;
 /// Per thread. More would not finish sooner, and each buffers a step of its file.
 constexpr int kMaxIncompleteSnapshotCount = 4;
 
+constexpr uint64_t kProbeStepBytes = 2 * kMiB;
+constexpr uint64_t kMaxProbeBytes = 128 * kMiB;
+
 /// Returns the bytes per second at which `directory` takes synced steps of a snapshot.
-double measure_write_rate(LockedDirectory& directory) {
+double measure_write_rate(LockedDirectory& directory, uint64_t max_file_bytes) {
   constexpr const char* kFileName = "save.probe";
-  constexpr uint64_t kMaxFileBytes = 128 * kMiB;
   const FileDescriptor file = directory.open_file(kFileName, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW);
   directory.remove_file(kFileName);
-  std::vector<uint64_t> step(2 * kMiB / sizeof(uint64_t));
+  std::vector<uint64_t> step(kProbeStepBytes / sizeof(uint64_t));
   std::ranges::generate(step, std::mt19937_64(generate_random_id()));  // A file system may compress other data.
   const std::span<const std::byte> step_bytes = std::as_bytes(std::span(step));
   const TimePoint start_time = TimePoint::clock::now();
   uint64_t byte_count = 0;
-  for (; byte_count < kMaxFileBytes && TimePoint::clock::now() - start_time < kDiskMeasurementDuration;
+  for (; byte_count < max_file_bytes && TimePoint::clock::now() - start_time < kDiskMeasurementDuration;
        byte_count += step_bytes.size()) {
     write_file_range(file, directory.get_path() / kFileName, byte_count, step_bytes);
     if (fdatasync(file.get()) != 0) throw_errno("cannot sync {}", (directory.get_path() / kFileName).string());
@@ -103,27 +109,30 @@ uint64_t BackgroundSave::compute_measured_budget(uint32_t server_count) const {
       std::min(disk_bytes_per_s_ / server_count, kThreadSaveBytesPerSecond * server_.thread_count));
 }
 
-void BackgroundSave::measure_disk_if_due(LockedDirectory& directory) {
+void BackgroundSave::measure_disk_if_due(LockedDirectory& directory, uint32_t server_count) {
   if (measurement_count_ == kMaxDiskMeasurementCount || TimePoint::clock::now() < next_measurement_time_) return;
+  const uint64_t max_file_bytes = std::min(kMaxProbeBytes, directory.get_free_bytes() / 4 / server_count);
+  if (max_file_bytes < kProbeStepBytes) return;
   // The servers of one machine fill together, so their first measurements may disturb each other.
   next_measurement_time_ = TimePoint::clock::now() + kDiskMeasurementInterval +
                            kDiskMeasurementInterval * static_cast<int64_t>(generate_random_id() % 100) / 100;
-  disk_bytes_per_s_ = std::max(disk_bytes_per_s_, measure_write_rate(directory));
+  disk_bytes_per_s_ = std::max(disk_bytes_per_s_, measure_write_rate(directory, max_file_bytes));
   ++measurement_count_;
 }
 
-void BackgroundSave::update_snapshots(LockedDirectory& directory, uint32_t server_count) {
+uint64_t BackgroundSave::update_snapshots(LockedDirectory& directory, uint32_t server_count) {
   FirstCopyDemand demand;
   run_on_threads_([&](const ServerNode& node) { demand.add_thread(node, server_.id); });
+  const uint64_t assumed_budget_bytes =
+      compute_savable_bytes(kAssumedDiskBytesPerSecond / std::max(server_count, kMinAssumedServerCount));
   const auto exceeds_budgets = [&](uint64_t byte_count) {
-    return byte_count >
-           std::max(compute_savable_bytes(kAssumedDiskBytesPerSecond), compute_measured_budget(server_count));
+    return byte_count > std::max(assumed_budget_bytes, compute_measured_budget(server_count));
   };
   // The margin keeps a model of about the budget's size from restarting its snapshots.
   const uint64_t required_bytes = demand.total_bytes + (is_active_ ? demand.total_bytes / 4 : 0);
   if (exceeds_budgets(required_bytes) && (!is_active_ || demand.unscheduled_bytes < demand.total_bytes))
-    measure_disk_if_due(directory);
-  if (measurement_count_ == 0) return;
+    measure_disk_if_due(directory, server_count);
+  if (measurement_count_ == 0) return 0;
   const uint64_t budget_bytes = compute_measured_budget(server_count);
   const bool was_active = std::exchange(is_active_, exceeds_budgets(required_bytes));
   if (is_active_ && !was_active) {
@@ -143,6 +152,8 @@ void BackgroundSave::update_snapshots(LockedDirectory& directory, uint32_t serve
       for (Replica* replica : list_thread_replicas(node)) replica->discard_background_snapshot();
     });
   }
+  const double max_unsaved_bytes = static_cast<double>(budget_bytes) * kLateTimeFraction / kFirstCopyTimeFraction;
+  return is_active_ ? subtract_or_zero(demand.unsaved_bytes, static_cast<uint64_t>(max_unsaved_bytes)) : 0;
 }
 
 void BackgroundSave::log_state(const FirstCopyDemand& demand, uint64_t budget_bytes) {

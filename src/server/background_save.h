@@ -24,7 +24,7 @@ struct FirstCopyDemand {
 ///
 /// Invariant: the first copies without a background snapshot fit in the grace period, at the disk's measured rate.
 /// Pushes to the others wait for the disk whenever it falls behind. A server whose first copies are small enough for
-/// any ordinary disk measures and writes nothing. See journal/background-save.md.
+/// even the slowest disk measures and writes nothing. See journal/background-save.md.
 class BackgroundSave {
  public:
   using NodeTask = std::function<void(const ServerNode&)>;
@@ -34,13 +34,13 @@ class BackgroundSave {
       : server_(server), grace_period_(grace_period), run_on_threads_(std::move(run_on_threads)) {}
 
   /// Call it periodically until the stop or its drain begins. `server_count` servers share the disk of `directory`. It
-  /// may block on that disk.
-  void update_snapshots(LockedDirectory& directory, uint32_t server_count);
+  /// may block on that disk. Returns the bytes of the first copies that a stop could not write in time.
+  uint64_t update_snapshots(LockedDirectory& directory, uint32_t server_count);
 
  private:
   [[nodiscard]] uint64_t compute_savable_bytes(double bytes_per_s) const;
   [[nodiscard]] uint64_t compute_measured_budget(uint32_t server_count) const;
-  void measure_disk_if_due(LockedDirectory& directory);
+  void measure_disk_if_due(LockedDirectory& directory, uint32_t server_count);
   void log_state(const FirstCopyDemand& demand, uint64_t budget_bytes);
 
   ServerInfo server_;

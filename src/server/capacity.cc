@@ -153,8 +153,7 @@ Capacity::Capacity(const CapacityOptions& options, const ClusterFile& cluster, c
       memory_(memory),
       directory_(directory),
       reserve_file_(directory.get_directory()),
-      reservation_(read_device(directory.get_options().path),
-                   std::bind_front(&ReserveFile::release_bytes, &reserve_file_)),
+      reservation_(read_device(directory.get_options().path), reserve_file_),
       disk_to_memory_ratio_(compute_disk_to_memory_ratio(cluster, reservation_.get_device())),
       max_disk_bytes_(compute_max_disk_bytes(directory.get_options().path, disk_to_memory_ratio_)),
       inherited_bytes_(count_data_file_bytes(directory.get_options().path, directory.get_configuration().map.cluster_id,
@@ -197,7 +196,7 @@ uint64_t Capacity::update_limits(const DiskDemand& demand) {
 }
 
 uint64_t Capacity::hold_space(const DiskDemand& demand) {
-  if (is_saving_) return 0;
+  if (is_saving()) return 0;
   const uint64_t held_bytes = reserve_file_.get_byte_count();
   // The addition is for the frames' headers and the pending pushes.
   const uint64_t required_bytes = demand.unsaved_bytes + demand.unsaved_bytes / 32 + 256 * kKiB;
@@ -214,12 +213,6 @@ uint64_t Capacity::hold_space(const DiskDemand& demand) {
   const uint64_t growth_limit_bytes = subtract_or_zero(memory_.get_allocated_bytes() + usable_bytes, required_bytes);
   memory_.set_growth_limit_bytes(demand.has_unsaved_replica && demand.admits_workers ? growth_limit_bytes : SIZE_MAX);
   return missing_bytes;
-}
-
-void Capacity::release_space() {
-  if (is_saving_.exchange(true)) return;
-  reservation_.set_byte_count(save_bytes_);
-  reserve_file_.release_space();
 }
 
 uint64_t Capacity::get_disk_limit_bytes() const {

@@ -55,8 +55,8 @@ class Capacity {
   /// for the save.
   uint64_t update_limits(const DiskDemand& demand);
   /// Call it from any thread, before the first write of the save.
-  void release_space();
-  [[nodiscard]] bool is_saving() const { return is_saving_; }
+  void begin_save() { reserve_file_.begin_save(); }
+  [[nodiscard]] bool is_saving() const { return reserve_file_.is_saving(); }
 
  private:
   [[nodiscard]] uint64_t get_disk_limit_bytes() const;
@@ -69,7 +69,6 @@ class Capacity {
   const DataDirectoryLock& directory_;
   ReserveFile reserve_file_;
   std::atomic<uint64_t> save_bytes_ = 0;
-  std::atomic<bool> is_saving_ = false;
   bool lacks_space_ = false;
   SpaceReservation reservation_;
   double disk_to_memory_ratio_;

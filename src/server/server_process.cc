@@ -203,7 +203,7 @@ class ServerProcess::State {
   [[nodiscard]] bool saves_replicas() const { return successor_options_.capacity.saves_replicas; }
 
   bool advance_early_save() {
-    capacity_->release_space();
+    capacity_->begin_save();
     EarlySaveProgress total;
     for (ServerThread& thread : threads_) {
       thread.run_task([&] {
@@ -218,11 +218,8 @@ class ServerProcess::State {
   StopProgress advance_stop() {
     StopProgress progress;
     SaveProgress save;
-    // The threads store their maps at once. To free all the space could take long, so it waits until the roles have
-    // ended.
-    capacity_->get_reservation().release_held_bytes(kMiB);
+    capacity_->begin_save();
     save.may_write_marker = prepare_save();
-    capacity_->release_space();
     for (ServerThread& thread : threads_) {
       thread.run_task([&] {
         const OrderlyStop& stop = thread.node.begin_stop();
@@ -278,9 +275,11 @@ class ServerProcess::State {
       thread.run_task([&] { total.add_thread(measure_disk_demand(thread.node, info_)); });
     }
     const uint64_t missing_bytes = capacity_->update_limits(total);
-    threads_.front().run_task([&] { threads_.front().node.set_missing_save_bytes(missing_bytes); });
-    if (background_save_ && !capacity_->is_saving())
-      background_save_->update_snapshots(*directory_->get_directory(), total.server_count);
+    ServerThread& thread = threads_.front();
+    thread.run_task([&] { thread.node.set_missing_save_bytes(missing_bytes); });
+    if (!background_save_ || capacity_->is_saving()) return;
+    const uint64_t late_bytes = background_save_->update_snapshots(*directory_->get_directory(), total.server_count);
+    thread.run_task([&] { thread.node.set_late_save_bytes(late_bytes); });
   }
 
   /// Ends all roles, and moves the save if the data directory has changed. Returns false while no directory can take

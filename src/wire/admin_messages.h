@@ -33,6 +33,7 @@ struct ServerStatus {
   OwnerNumber stored_owner = 0;     // The highest that it would return to a wiped etcd.
   uint64_t missing_save_bytes = 0;  // What its disk lacks for the save of a stop.
   Duration disk_delay{};            // See ServerHeartbeat. The longest of its threads.
+  uint64_t late_save_bytes = 0;     // What a stop could not write within its grace period.
 
   static constexpr std::array kEarlierFieldCounts = {12, 12, 12, 12};
 };
@@ -116,7 +117,8 @@ struct StatusResponse {
 
   /// What operators are told. Tools that wait for replicas use `is_healthy`, since a full cluster starts and stops too.
   [[nodiscard]] bool is_fully_operational() const {
-    return is_healthy && full_servers.empty() && std::ranges::none_of(servers, &ServerStatus::missing_save_bytes);
+    return is_healthy && full_servers.empty() && std::ranges::none_of(servers, &ServerStatus::missing_save_bytes) &&
+           std::ranges::none_of(servers, &ServerStatus::late_save_bytes);
   }
   [[nodiscard]] std::vector<ServerInfo> list_reachable_servers() const {
     std::vector<ServerInfo> result;

@@ -248,6 +248,7 @@ struct ServerHeartbeat {
   Duration time_offset{};
   uint32_t min_client_version = 0;  // The oldest protocol version of the thread's clients. 0 without clients.
   uint64_t missing_save_bytes = 0;  // What the disk lacks for the save of a stop. Only thread 0 reports it.
+  uint64_t late_save_bytes = 0;     // The same for what a stop could not write within its grace period.
 
   static constexpr std::array kEarlierFieldCounts = {32, 32, 32, 32};
 };

@@ -157,16 +157,18 @@ def test_pair_that_crashes_before_its_first_snapshots_loses_no_push(namespace_cl
     restart_and_check_rows(cluster)
 
 
-@pytest.mark.parametrize("is_staggered", [False, True])
-def test_sigkill_before_one_copy_is_written_loses_no_push(namespace_cluster, monkeypatch, is_staggered):
-    """Each server heads 70 MB, which do not fit in a grace period of 1 s. After the signal it can write 20 MB."""
-    cluster, ids = namespace_cluster, np.arange(204_000)
+def start_with_background_save(cluster, monkeypatch, grace_period_s=1, sync_delay_ms=30):
+    """Each server heads 70 MB, of which under 20 MB fit in the grace period at 2 MiB per sync, shared among three.
+
+    Returns the ids, and the path of a file after whose creation each server can write only 20 MB.
+    """
+    ids = np.arange(204_000)
     configure_nodes(cluster, "--checkpoint-interval=0", servers=3, ranges=12, thread_count=2, memory_limit="2GB")
-    add_server_arguments(cluster, "--grace-period=1")
+    add_server_arguments(cluster, f"--grace-period={grace_period_s}")
     cluster.start_nodes(*cluster.managers)
     flag_path = cluster.directory / "write-limit"
     with monkeypatch.context() as patch:
-        set_disk_delays(patch, sync_delay_ms=30)  # A server then measures less than 70 MB/s.
+        set_disk_delays(patch, sync_delay_ms)
         patch.setenv("CHAINPS_WRITE_LIMIT_BYTES", "20000000")
         patch.setenv("CHAINPS_WRITE_LIMIT_FLAG", str(flag_path))
         cluster.start_nodes(*cluster.servers)
@@ -176,6 +178,17 @@ def test_sigkill_before_one_copy_is_written_loses_no_push(namespace_cluster, mon
     assign_rows(cluster, ids)
     for name in cluster.servers:
         wait_until(lambda name=name: "has caught up" in cluster.read_log(name).rpartition("the background save")[2])
+    return ids, flag_path
+
+
+@pytest.mark.parametrize(
+    ("is_staggered", "grace_period_s", "sync_delay_ms"), [(False, 1, 30), (True, 1, 30), (False, 3, 90)]
+)
+def test_sigkill_before_one_copy_is_written_loses_no_push(
+    namespace_cluster, monkeypatch, is_staggered, grace_period_s, sync_delay_ms
+):
+    cluster = namespace_cluster
+    ids, flag_path = start_with_background_save(cluster, monkeypatch, grace_period_s, sync_delay_ms)
     assign_rows(cluster, ids[:40], 2)
     flag_path.touch()
     if is_staggered:  # The synced epochs of the other two must continue their snapshots.
@@ -188,6 +201,47 @@ def test_sigkill_before_one_copy_is_written_loses_no_push(namespace_cluster, mon
     cluster.start_nodes(*cluster.servers)
     check_rows(cluster, ids[:40], 2)
     check_rows(cluster, ids[40::20])
+
+
+def add_server_with_blocked_disk(cluster, monkeypatch):
+    """Returns the name of a new server that heads ranges, and whose background save of them never ends."""
+    name = cluster.add_server("--grace-period=1", memory_limit="2GB")
+    with monkeypatch.context() as patch:
+        set_disk_delays(patch, sync_delay_ms=500)
+        patch.setenv("CHAINPS_WRITE_LIMIT_BYTES", "8000000")
+        cluster.start_nodes(name)
+    return name
+
+
+def test_status_reports_a_background_save_that_is_behind(namespace_cluster, monkeypatch):
+    cluster = namespace_cluster
+    start_with_background_save(cluster, monkeypatch)
+    cluster.wait_for_status(lambda status: status["healthy"])
+    name = add_server_with_blocked_disk(cluster, monkeypatch)
+    status = cluster.wait_for_status(
+        lambda status: any(server["late_save_bytes"] for server in status["servers"] if server["name"] == name)
+    )
+    assert not status["healthy"]
+    wait_until(lambda: f"{name} could not save within its grace period" in cluster.run_command("status").stdout)
+
+
+@pytest.mark.xfail(strict=True, reason="the range was only in three memories", raises=chainps.DataLossError)
+def test_sigkill_during_a_drain_that_expects_more_time_loses_no_push(namespace_cluster):
+    """A machine that shuts down may give its servers less than their --grace-period."""
+    cluster = namespace_cluster
+    configure_nodes(cluster, "--checkpoint-interval=0", servers=6, thread_count=1)
+    add_server_arguments(cluster, "--grace-period=300")
+    start_and_assign_rows(cluster)
+    names = cluster.get_chain()
+    for name in names:
+        cluster.network.limit_rate(name, 2)
+    cluster.signal_nodes(signal.SIGTERM, *names)
+    for name in names:
+        wait_until(lambda name=name: "draining before the exit" in cluster.read_log(name))
+    cluster.kill_nodes(*names)
+    cluster.start_nodes(*names)
+    cluster.wait_for_status(lambda status: status["healthy"] or any(entry["lost"] for entry in status["ranges"]))
+    check_rows(cluster)
 
 
 def test_another_program_cannot_take_the_space_of_the_save(namespace_cluster):
@@ -205,6 +259,37 @@ def test_another_program_cannot_take_the_space_of_the_save(namespace_cluster):
         cluster.hosts[name].run_command("rm", cluster.get_data_directory(name) / "filler")
     cluster.start_nodes(*cluster.servers)
     check_rows(cluster, value=2)
+
+
+def test_another_program_cannot_take_the_space_of_a_running_save(namespace_cluster, monkeypatch):
+    cluster = namespace_cluster
+    configure_disks(cluster, 120, "--checkpoint-interval=0", server_count=3)
+    cluster.start_nodes(*cluster.managers)
+    with monkeypatch.context() as patch:
+        set_disk_delays(patch, sync_delay_ms=100)
+        cluster.start_nodes(*cluster.servers)
+    cluster.wait_until_ready()
+    with chainps.connect(cluster.file) as client:
+        client.create_table("item", DIM)
+    assign_rows(cluster)
+    wait_for_reserve_files(cluster, MODEL_BYTES)
+    cluster.pause_nodes(*cluster.managers)  # The last two servers would otherwise begin to sync.
+    for name in cluster.servers:
+        cluster.signal_nodes(signal.SIGINT, name)
+        with cluster.hosts[name].enter_namespaces():
+            wait_for_snapshot_files(cluster, [name], 1)
+        cluster.pause_nodes(name)
+        fill_disk(cluster, name)
+    cluster.resume_nodes(*cluster.servers)
+    for name in cluster.servers:
+        with cluster.hosts[name].enter_namespaces():
+            wait_until(lambda name=name: count_listed_snapshots(cluster.get_data_directory(name)) >= 4)
+    cluster.kill_nodes(*cluster.servers)
+    cluster.resume_nodes(*cluster.managers)
+    for name in cluster.servers:
+        cluster.hosts[name].run_command("rm", cluster.get_data_directory(name) / "filler")
+    cluster.start_nodes(*cluster.servers)
+    check_rows(cluster)
 
 
 def test_model_grows_only_into_the_space_that_other_files_leave(namespace_cluster):

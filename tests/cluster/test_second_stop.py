@@ -6,6 +6,7 @@ import time
 import numpy as np
 import pytest
 from harness import TIMEOUT_S, list_servers
+from test_disk_limit import DIM, assign_rows, configure_disks, set_cluster_key, start_and_create_table, stop_servers
 
 import chainps
 
@@ -14,12 +15,12 @@ DIMENSION = 64
 MODEL_BYTES = ROW_COUNT * DIMENSION * 4
 
 
-def start_on_disks_for_one_save(cluster, server_count, syncs_until_checkpoint=False, has_defaults=False):
+def start_on_disks_for_one_save(cluster, server_count, syncs_until_checkpoint=False, has_defaults=False, range_count=0):
     """The default --disk-limit would refuse this model, but an earlier release may have left it on such disks.
 
     With `has_defaults`, no node gets an option, and the disks are large enough for the default limit.
     """
-    cluster.configure_nodes(servers=server_count, ranges=4 * server_count, thread_count=4)
+    cluster.configure_nodes(servers=server_count, ranges=range_count or 4 * server_count, thread_count=4)
     if not syncs_until_checkpoint and not has_defaults:
         for name in cluster.managers:
             cluster.node_commands[name].append("--allow-unsaved-model")
@@ -93,10 +94,11 @@ def test_stop_after_a_staggered_start_needs_space_for_one_save(namespace_cluster
     assert [cluster.processes[name].wait(10) for name in cluster.servers] == [0] * 6
 
 
-@pytest.mark.xfail(reason="the ranges sync until a checkpoint", raises=chainps.TimeoutError, strict=False)
+@pytest.mark.xfail(reason="the ranges sync until a checkpoint", raises=chainps.TimeoutError, strict=True)
 def test_training_continues_after_a_restart_on_disks_for_one_save(namespace_cluster):
     cluster = namespace_cluster
-    start_on_disks_for_one_save(cluster, server_count=3, syncs_until_checkpoint=True)
+    # No snapshot of so large a range fits beside the save. Smaller ones may replace each other in turn.
+    start_on_disks_for_one_save(cluster, server_count=3, syncs_until_checkpoint=True, range_count=3)
     cluster.run_command("stop")
     for name in cluster.servers:
         cluster.processes[name].wait()
@@ -104,3 +106,20 @@ def test_training_continues_after_a_restart_on_disks_for_one_save(namespace_clus
     with chainps.connect(cluster.file, "worker", timeout=10) as client:
         for part in np.array_split(np.arange(ROW_COUNT), 100):
             client.get_table("item").assign(part, np.ones((len(part), DIMENSION), np.float32))
+
+
+@pytest.mark.xfail(strict=True, reason="the disk limit allows for no checkpoint", raises=chainps.TimeoutError)
+def test_training_continues_after_two_restarts_without_periodic_checkpoints(namespace_cluster):
+    cluster = namespace_cluster
+    configure_disks(cluster, 100, "--checkpoint-interval=0", server_count=3)
+    set_cluster_key(cluster, cluster.managers, "ranges", 3)  # Each is larger than the space that remains.
+    start_and_create_table(cluster)
+    ids = np.arange(45_000)  # 95% of the memory limit.
+    assign_rows(cluster, ids)
+    for _ in range(2):
+        cluster.wait_for_status(lambda status: status["healthy"] and not status["awaits_checkpoint"])
+        stop_servers(cluster, signal.SIGINT, cluster.servers)
+        cluster.start_nodes(*cluster.servers)
+    with chainps.connect(cluster.file, timeout=5) as client:
+        for part in np.array_split(ids, 20):
+            client.get_table("item").assign(part, np.full((len(part), DIM), 2, np.float32))

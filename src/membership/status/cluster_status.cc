@@ -18,6 +18,7 @@ ServerStatus describe_server(const ServerView& server, Duration failure_timeout,
                       .allocated_bytes = heartbeat.allocated_bytes,
                       .memory_limit_bytes = heartbeat.memory_limit_bytes};
   if (status.is_reachable) status.missing_save_bytes = heartbeat.missing_save_bytes;
+  if (status.is_reachable) status.late_save_bytes = heartbeat.late_save_bytes;
   status.stop_error = server.stop.write_error;
   if (server.stop.phase != StopPhase::kRunning) {
     status.stop_phase = server.stop.phase;
