@@ -13,7 +13,7 @@ are not used even if no disk is absent, unless joiner logs may complete them or 
 
 **Cost.** If the managers restart while a disk stays away, its ranges wait for `chainps remove --accept-data-loss`.
 
-**What remains.** The bound is up to one heartbeat old, or older if a manager was cut off. Two disks that lack only later entries still decide.
+**What remains.** The bound is up to one heartbeat old, or older if a manager was cut off. Two disks that lacked only later entries still decided, until a [later fix](unverified-disks-decide.md).
 
 **Tests.** `OldDisk.TwoOfThemWaitForTheThirdWhetherOrNotTheManagersRestart` and
 `RebuildFromFiles.TwoDisksDecideOnlyIfTheyReachTheLastIndexThatTheManagerHeard`.

@@ -14,9 +14,8 @@
   machines proceed as before. The etcd client already checks the term of each swap's response, so it needed no further continuity check.
 - **Cost:** If most etcd members restart between the commit of an eviction and its delivery, the managers wait for the evicted server, as they do if
   they restart just before that commit.
-- **What remains:** The two servers return with another map of the same or a later version, so they cannot confirm, and the cluster waits. Wiping
+- **What remained,** until a [later fix](late-eviction-after-restart.md): The two servers return with another map of the same or a later version, so they cannot confirm, and the cluster waits. Wiping
   etcd then recovers every push. Doing that by itself would make a manager give up a map for one that does not succeed it. The rule needs a
   member's report of its epoch, so it does not apply if the partitioned members have all restarted too.
-- **Tests:** `test_old_images_of_two_managers_serve_no_old_rows_after_a_partition_of_the_third`, which now includes that wipe, and
-  `StoreRestart.AnEvictionThatCommitsAfterTheRollbackWaitsForTheEvictedServers`. The first test's earlier expectation that no operator is needed is the
-  expected failure `test_old_images_of_two_managers_need_no_operator_after_a_partition_of_the_third`.
+- **Tests:** `test_old_images_of_two_managers_serve_no_old_rows_after_a_partition_of_the_third` and
+  `StoreRestart.AnEvictionThatCommitsAfterTheRollbackWaitsForTheEvictedServers`.

@@ -9,4 +9,4 @@
 - **Cost.** Eight bytes per range in format version 3, and a further map or two when a range loses its last member. A restart of the managers no longer makes
   them accept old files.
 - **Not covered.** No index is stored if the managers fail together with the servers.
-- **Test.** `SyncedEpoch.RestartedManagersRefuseAnOldDirectoryBesideAnEmptyOne`, which fails with the seeded bug `applied_index_not_stored`.
+- **Test.** `SyncedEpoch.RestartedManagersRefuseAnOldDirectoryBesideAnEmptyOne`.

@@ -10,7 +10,7 @@
   `test_rebuild_waits_for_a_stopped_server_whose_address_another_has_taken` shows it.
   It also covered servers that ended unheard, so after a crash of all nodes an old directory beside an empty one was served
   (`test_old_and_empty_directory_of_a_synced_range_serve_no_old_rows`). Those are awaited again, and so is a stopped server that this manager
-  never heard (`test_restarted_managers_wait_for_a_stopped_server_that_returns_empty`).
+  never heard, unless [the map has an index](unverified-disks-decide.md).
 - **Cost.** After a restart of all managers, or without `--name`, the stall remains. As after crashes, an old directory passes if it lacks at most the last 50 ms.
 - **Test.** `test_two_directories_suffice_after_two_stops_and_a_crash`. It used to stop both servers at once and erase the first, which usually had no
   part in the synced epoch. It now orders the stops, and erases either.

@@ -85,8 +85,8 @@ struct ManagerProcess::State {
         loop, [this] { return node.is_restore_unfinished() ? std::optional(node.get_status()) : std::nullopt; });
   }
 
-  /// If etcd was wiped, or rolled back to a cluster that a restore has replaced, stores the current map that this
-  /// manager knows. The servers then confirm it, and return their owner numbers and tables.
+  /// If etcd was wiped, or has a map that a restore has replaced or the servers have bypassed, stores the current map
+  /// that this manager knows. The servers then confirm it, and return their owner numbers and tables.
   void refill_store(EtcdClient& etcd, const std::string& stored_token) {
     const bool is_wiped = stored_token.empty();
     if (!is_wiped && stored_token != generation->get_token()) return;

@@ -1,5 +1,6 @@
 #include "membership/manager_node.h"
 
+#include "base/containers.h"
 #include "base/error.h"
 #include "membership/decision/move_budget.h"
 #include "membership/decision/server_actions.h"
@@ -33,7 +34,10 @@ bool may_send_map(const MapPublisher& publisher, const ServerHeartbeat& heartbea
   const ClusterMap& map = publisher.get_map();
   const bool has_adopted_map = heartbeat.map_version != kNoMapVersion && !heartbeat.is_map_inherited;
   if (has_adopted_map && has_unconfirmed_eviction(map, publisher.get_fence())) return false;
-  if (has_adopted_map || publisher.has_recent_store_access() || map.find_server(heartbeat.server.id) != nullptr)
+  const bool is_withheld =
+      heartbeat.map_version != kNoMapVersion && has_unconfirmed_new_eviction(map, publisher.get_fence());
+  if (!is_withheld &&
+      (has_adopted_map || publisher.has_recent_store_access() || map.find_server(heartbeat.server.id) != nullptr))
     return true;
   // A server whose map a recovery has abandoned needs the recovered map to report the fork, also without the store.
   return std::ranges::any_of(map.recoveries, [&](const MapRecovery& recovery) {
@@ -137,6 +141,11 @@ bool ManagerNode::screen_heartbeat(ConnectionId connection, ServerHeartbeat& hea
 void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heartbeat) {
   if (!is_valid_heartbeat(heartbeat) || !screen_heartbeat(connection, heartbeat)) return;
   channels_.answer_heartbeat(connection, heartbeat, publisher_.get_fence(), may_send_map(publisher_, heartbeat));
+  const bool has_other_lineage = heartbeat.map_version == get_map().version
+                                     ? !contains_value(get_map().lineage, heartbeat.map_tag)
+                                     : channels_.is_rejected(connection);
+  if (has_other_lineage && heartbeat.thread_index == 0 && may_give_up_map())
+    send_on_channel(transport_, connection, encode_message(MapRequest{}));
   if (channels_.is_rejected(connection)) return;
   const uint32_t common_version = std::min(get_map().active_version, heartbeat.server.protocol_version);
   if (common_version >= ClockGrant::kVersion && publisher_.has_recent_store_access() && publisher_.can_propose())
@@ -163,10 +172,25 @@ void ManagerNode::handle_message(ConnectionId connection, ServerHeartbeat& heart
   if (!opened_sessions_.empty()) answer_timer_.fire_within(get_scan_interval());
 }
 
+// Invariant: the managers give up a stored map only while it is unconfirmed, and no server that it lists is known to
+// follow it. The other map is then recovered as after a wipe, so its own witnesses reveal any such server.
+bool ManagerNode::may_give_up_map() const {
+  const auto follows_map = [&](const ThreadView& thread) {
+    return thread.heartbeat.map_version == get_map().version &&
+           contains_value(get_map().lineage, thread.heartbeat.map_tag);
+  };
+  return successor_map_.version == kNoMapVersion && awaits_confirmation(get_map(), publisher_.get_fence()) &&
+         std::ranges::none_of(detector_.get_servers(), [&](const auto& entry) {
+           return entry.second.state && std::ranges::any_of(entry.second.threads, follows_map);
+         });
+}
+
 void ManagerNode::handle_message(ConnectionId connection, MapUpdate& update) {
   if (!publisher_.has_read_store()) return;
   const HistoryRelation relation = compare_cluster(get_map(), update.map.cluster_id, update.map.origin);
-  if (relation == HistoryRelation::kSuccessor && !update.is_delta() && check_active_version(update.map).is_ok() &&
+  const bool is_successor =
+      relation == HistoryRelation::kSuccessor || (has_bypassed_map(update.map, get_map()) && may_give_up_map());
+  if (is_successor && !update.is_delta() && check_active_version(update.map).is_ok() &&
       validate_successor_map({}, update.map).is_ok())
     successor_map_ = update.map;
   if (relation != HistoryRelation::kSame || update.map.version <= get_map().version) return;
@@ -376,6 +400,7 @@ void ManagerNode::load_registry() {
 }
 
 void ManagerNode::handle_new_map(bool is_proposer) {
+  if (successor_map_.cluster_id == get_map().cluster_id) successor_map_ = {};
   channels_.set_map(get_map());
   if (is_proposer && !has_unconfirmed_eviction(get_map(), publisher_.get_fence())) channels_.broadcast_map();
   detector_.update_map(get_map(), transport_.get_time());

@@ -40,7 +40,8 @@ class ManagerNode : public ConnectionHandler {
   void handle_close(ConnectionId connection, CloseReason reason) override;
 
   [[nodiscard]] const ClusterMap& get_map() const { return publisher_.get_map(); }
-  /// Returns a map of the cluster that has replaced get_map()'s, if a server has shown one. Otherwise its version is 0.
+  /// Returns a server's map that is to replace get_map() in the store, because it is of a later restore or has bypassed
+  /// that map. Its version is 0 if there is none.
   [[nodiscard]] const ClusterMap& get_successor_map() const { return successor_map_; }
   [[nodiscard]] StatusResponse get_status() const;
   void set_checkpoint_status(CheckpointStatus status);
@@ -69,6 +70,8 @@ class ManagerNode : public ConnectionHandler {
 
   /// Returns false if the server takes no part in this cluster. One with the files of a replaced cluster counts as new.
   bool screen_heartbeat(ConnectionId connection, ServerHeartbeat& heartbeat);
+  /// Whether a server's map that has bypassed get_map() may replace it. See has_bypassed_map().
+  [[nodiscard]] bool may_give_up_map() const;
   void handle_tick();
   /// The manager that wrote a record may fail before a server has a copy, so every manager reads them periodically.
   void load_registry();

@@ -76,6 +76,11 @@ def test_corrupt_files_are_reported_and_a_valid_copy_suffices(cluster):
         for path in list_snapshots(cluster, "server-1"):
             path.write_bytes(contents[path])
         cluster.control_nodes("restart", "server-1")
+        # No manager has heard an index with which to check the one copy.
+        status = cluster.wait_for_status(lambda status: "may be old" in status["ranges"][0]["stall_reason"])
+        command = status["ranges"][0]["stall_reason"].partition("If they are gone: chainps ")[2].split()
+        assert {server["name"] for server in status["servers"] if server["id"] in command} == {"server-0", "server-2"}
+        cluster.run_command(*command)
 
 
 def test_server_that_cannot_write_is_replaced(cluster):

@@ -436,21 +436,6 @@ def test_old_images_of_two_managers_serve_no_old_rows_after_a_partition_of_the_t
     with contextlib.suppress(chainps.Error):
         assert run_trainer(cluster, timeout=15) == 10
     cluster.start_nodes("server-1", "server-2")
-    with contextlib.suppress(chainps.Error):
-        assert run_trainer(cluster, timeout=15) == 10
-        return
-    # etcd has another map than these two servers. Without it, the managers take theirs.
-    cluster.kill_nodes(*cluster.managers)
-    wipe_directories(cluster, *cluster.managers)
-    cluster.start_nodes(*cluster.managers)
-    assert run_trainer(cluster, timeout=60) == 10
-
-
-@pytest.mark.xfail(reason="etcd commits the former leader's pending eviction", raises=chainps.Error, strict=False)
-def test_old_images_of_two_managers_need_no_operator_after_a_partition_of_the_third(namespace_cluster):
-    cluster = namespace_cluster
-    revert_two_managers_after_a_partition_of_the_third(cluster)
-    cluster.start_nodes("server-1", "server-2")
     assert run_trainer(cluster, timeout=60) == 10
 
 

@@ -317,6 +317,33 @@ def test_saved_servers_keep_their_model_if_new_servers_start_a_cluster_in_a_wipe
     assert run_trainer(cluster, timeout=60) == 5
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="this looks like a new deployment")
+def test_new_servers_serve_no_empty_model_in_a_wiped_etcd(namespace_cluster):
+    cluster = namespace_cluster
+    cluster.start(ranges=3, thread_count=1)
+    assert run_trainer(cluster, 5) == 5
+    cluster.kill_nodes(*cluster.processes)
+    wipe_directories(cluster, *cluster.managers)
+    cluster.start_nodes(*cluster.managers, *add_servers(cluster))
+    with pytest.raises(chainps.TimeoutError):
+        run_trainer(cluster, timeout=60)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="servers hold no lease")
+def test_servers_that_a_restore_has_given_up_acknowledge_no_push_behind_a_partition(namespace_cluster):
+    cluster = namespace_cluster
+    checkpoint = start_and_save(cluster)
+    old_servers, new_servers = list(cluster.servers), add_servers(cluster)
+    with cluster.network.add_host("worker").enter_namespaces():
+        survivor = chainps.connect(cluster.file, "trainer")
+    with survivor:
+        table = survivor.get_table("table")
+        cluster.network.partition_hosts("worker", *old_servers)
+        restore_checkpoint(cluster, checkpoint, new_servers, "--assume-stopped")
+        with pytest.raises(chainps.Error):
+            table.push([0], [[-1.0]])
+
+
 def test_servers_keep_the_files_of_a_replaced_cluster_while_the_restore_is_unfinished(namespace_cluster):
     cluster = namespace_cluster
     checkpoint = start_and_save(cluster, "--durability", "disk")
@@ -374,6 +401,7 @@ def roll_back_etcd_and_last_old_server(cluster):
 
 
 @pytest.mark.xfail(
+    strict=True,
     reason="no running node can tell this from a power loss at the time of the old directory",
     raises=pytest.fail.Exception,
 )

@@ -60,10 +60,14 @@ def test_two_directories_suffice_after_two_stops_and_a_crash(namespace_cluster, 
         assert (client.get_table("item").pull(np.arange(100)) == -2).all()
 
 
-def empty_stopped_server_after_manager_restarts(cluster):
+def empty_stopped_server_after_manager_restarts(cluster, is_third_directory_old=False):
     stop_two_servers_and_kill_the_third(cluster)
+    if is_third_directory_old:  # It is as before the synced epoch.
+        for path in cluster.get_data_directory(cluster.servers[2]).iterdir():
+            if path.suffix in (".snapshot", ".joiner-log"):
+                path.unlink()
     cluster.wait_for_status(lambda status: list_servers(status, "crashed"))
-    for name in cluster.managers:  # They then cannot tell whether the third directory is old.
+    for name in cluster.managers:  # Only the map then tells whether the third directory is old.
         vote_count = cluster.read_log(name).count("has caught up and votes")
         cluster.restart_nodes(name)
         wait_until(lambda name=name, count=vote_count: cluster.read_log(name).count("has caught up and votes") > count)
@@ -71,16 +75,15 @@ def empty_stopped_server_after_manager_restarts(cluster):
     cluster.start_nodes(*cluster.servers)
 
 
-def test_restarted_managers_wait_for_a_stopped_server_that_returns_empty(namespace_cluster):
-    empty_stopped_server_after_manager_restarts(namespace_cluster)
-    with pytest.raises(chainps.TimeoutError):
+def test_restarted_managers_refuse_an_old_directory_beside_a_stopped_server_that_returns_empty(namespace_cluster):
+    empty_stopped_server_after_manager_restarts(namespace_cluster, is_third_directory_old=True)
+    with pytest.raises((chainps.TimeoutError, chainps.DataLossError)):
         chainps.connect(namespace_cluster.file, timeout=8)
 
 
-@pytest.mark.xfail(reason="nothing proves that the third directory is current", raises=chainps.TimeoutError)
 def test_two_directories_suffice_after_the_managers_have_restarted(namespace_cluster):
     empty_stopped_server_after_manager_restarts(namespace_cluster)
-    with chainps.connect(namespace_cluster.file, timeout=8) as client:
+    with chainps.connect(namespace_cluster.file) as client:
         assert (client.get_table("item").pull(np.arange(100)) == -2).all()
 
 

@@ -51,20 +51,6 @@ bool may_copy_return(const std::vector<Copy>& copies) {
   return has_state(copies, CopyState::kAbsent) || has_state(copies, CopyState::kDisplaced);
 }
 
-/// Each of `copies` received every entry that was acknowledged in some epoch. Returns whether the readable ones have
-/// them all even if one data directory is old or empty. A single disk suffices only if no other can ever be read: then
-/// one of those was the faulty one. Several empty directories disprove that, so an operator must then decide.
-bool has_quorum(const std::vector<Copy>& copies) {
-  std::set<ServerId> holders;
-  std::set<uint64_t> erased_disks;
-  for (const Copy& copy : copies) {
-    if (copy.state == CopyState::kErased) erased_disks.insert(copy.erased_disk);
-    if (copy.is_readable()) holders.insert(copy.holder);
-  }
-  if (holders.size() != 1 || is_bug_seeded("one_disk_decides")) return !holders.empty();
-  return has_state(copies, CopyState::kCurrent) || (!may_copy_return(copies) && erased_disks.size() <= 1);
-}
-
 /// Whether the crashed or stopped `server`, whose files no process has, has restarted according to `kIsSufficient`.
 template <bool (RestartEvidence::*kIsSufficient)() const>
 bool has_returned_empty(const ClusterMap& map, const ServerInfo& server) {
@@ -131,6 +117,43 @@ class RebuildPlanner {
  private:
   [[nodiscard]] bool is_durable() const { return map_.durability == Durability::kDisk; }
 
+  /// Each of `copies` received every entry that was acknowledged in some epoch. Returns whether the readable ones may
+  /// stand for all.
+  ///
+  /// Invariant: files never decide while another copy may return, because any number of disks can lack the entries
+  /// after the last heartbeat. Only the orderly stop of a writer shows the managers where its epoch has ended.
+  /// A single disk decides only if the managers can check it against some index, and at most one other is empty.
+  [[nodiscard]] bool has_quorum(const std::vector<Copy>& copies) const {
+    std::set<ServerId> holders;
+    std::set<uint64_t> erased_disks;
+    for (const Copy& copy : copies) {
+      if (copy.state == CopyState::kErased) erased_disks.insert(copy.erased_disk);
+      if (copy.is_readable()) holders.insert(copy.holder);
+    }
+    if (holders.empty()) return false;
+    if (has_state(copies, CopyState::kCurrent) || is_bug_seeded("one_disk_decides")) return true;
+    if (holders.size() > 1) {
+      return !has_state(copies, CopyState::kAbsent) || is_bug_seeded("two_old_disks_decide") ||
+             std::ranges::any_of(copies, std::bind_front(&ClusterMap::is_stopped, &map_), &Copy::writer);
+    }
+    const auto is_missing = std::bind_front(&RebuildPlanner::is_unusable_and_not_removed, this);
+    return !may_copy_return(copies) && erased_disks.size() <= 1 &&
+           (has_heard_index() || returns_ != AssumedReturns::kNone || std::ranges::none_of(copies, is_missing));
+  }
+
+  [[nodiscard]] bool is_unusable_and_not_removed(const Copy& copy) const {
+    return !copy.is_readable() && !map_.is_removed(copy.writer);
+  }
+
+  /// Whether the map or this manager has an index that the rebuild must reach.
+  [[nodiscard]] bool has_heard_index() const {
+    return range_.min_rebuilt_index != kNoLogIndex ||
+           std::ranges::any_of(range_.former_members, [&](const FormerMember& former_member) {
+             return former_member.eviction_epoch == range_.former_members.back().eviction_epoch &&
+                    stored_replicas_.applied_indexes.contains({range_.id, former_member.server});
+           });
+  }
+
   void assume_returns(std::vector<Copy>& copies) const {
     if (returns_ != AssumedReturns::kServersAndDirectories) return;
     for (Copy& copy : copies) {
@@ -148,8 +171,8 @@ class RebuildPlanner {
     return copies;
   }
 
-  /// Two disks can both be old, or damaged at their ends. They decide without the third only if they reach the index
-  /// that this manager last heard from the servers, and never if they are known to lack applied entries.
+  /// A quorum of disks can all be old, or damaged at their ends. Beside an absent disk they decide only if they reach
+  /// the index that this manager last heard from the servers, and never if they are known to lack applied entries.
   [[nodiscard]] bool may_all_be_old(const std::vector<Copy>& copies, const Copy& base, const Rebuild& rebuild) const {
     if (is_loss_accepted(map_, range_)) return false;
     std::optional<LogIndex> applied_index;
@@ -187,13 +210,15 @@ class RebuildPlanner {
   }
 
   [[nodiscard]] RebuildPlan wait_for_quorum(const std::vector<Copy>& copies) const {
-    // If no copy is left, only an operator can end the wait, by removing the servers whose data is gone. With disk
-    // durability that includes readable files, which are then known to be old: see may_all_be_old().
+    // If no copy is left, only an operator can end the wait, by removing the servers whose data is gone. After those,
+    // that includes the writers of readable files, which are then known to be old: see may_all_be_old().
     const bool may_return = may_copy_return(copies);
+    const bool has_unusable_copy =
+        std::ranges::any_of(copies, std::bind_front(&RebuildPlanner::is_unusable_and_not_removed, this));
     RebuildPlan plan;
     for (const Copy& copy : copies) {
-      const bool is_missing =
-          may_return ? may_copy_return({copy}) : !map_.is_removed(copy.writer) && (is_durable() || !copy.is_readable());
+      const bool is_missing = may_return ? may_copy_return({copy})
+                                         : !map_.is_removed(copy.writer) && (!has_unusable_copy || !copy.is_readable());
       if (is_missing && !contains_value(plan.missing_servers, copy.writer)) plan.missing_servers.push_back(copy.writer);
     }
     return plan;
@@ -286,9 +311,10 @@ class RebuildPlanner {
       const auto needed = map_.is_stopped(writer) ? AssumedReturns::kServers : AssumedReturns::kServersAndDirectories;
       if (returns_ >= needed) return {writer, CopyState::kCurrent, writer};
       // The remaining directory may be old. Only a manager that heard the server until its stop can check that, in
-      // lacks_applied_entries().
-      if (!map_.is_stopped(writer) || !stored_replicas_.applied_indexes.contains({range_.id, writer}))
-        return {writer, CopyState::kAbsent};
+      // lacks_applied_entries(), or one that finds such an index in the map.
+      const bool has_index =
+          range_.min_rebuilt_index != kNoLogIndex || stored_replicas_.applied_indexes.contains({range_.id, writer});
+      if (!map_.is_stopped(writer) || !has_index) return {writer, CopyState::kAbsent};
     } else if (map_.is_removed(writer) || !has_left_files) {
       return {writer, CopyState::kGone};
     }

@@ -1,5 +1,6 @@
 #include "membership/store/map_recovery.h"
 
+#include <ranges>
 #include <set>
 
 #include "base/containers.h"
@@ -120,18 +121,44 @@ bool has_confirmed_map(const ClusterMap& map, const MapFence& fence, const Threa
   return heartbeat.promise.fence == fence;
 }
 
+/// Whether the very version of `map` may have evicted a member of the range at `range_index`. An earlier version has
+/// committed before any rollback, because no manager proposes a successor of a map without a confirmed term.
+bool has_new_eviction(const ClusterMap& map, size_t range_index) {
+  const RangeConfig& range = map.ranges[range_index];
+  const bool is_unchanged =
+      map.ages.version == map.version && range_index < map.ages.ranges.size() && map.ages.ranges[range_index] > 0;
+  return !is_unchanged && find_element(range.former_members, range.epoch, &FormerMember::eviction_epoch) != nullptr &&
+         !range.members.empty() && std::ranges::none_of(range.members, std::bind_front(&ClusterMap::has_crashed, &map));
+}
+
+/// Whether a later process on the data directory of a member of `range` confirms, and has inherited `map` itself.
+bool has_inherited_map(const ClusterMap& map, const RangeConfig& range, const ServerViews& servers,
+                       const std::map<ServerId, const ServerInfo*>& confirmers) {
+  const auto has_map = [&](const ThreadView& thread) { return thread.heartbeat.map_version == map.version; };
+  return std::ranges::any_of(range.members, [&](ServerId member) {
+    return std::ranges::any_of(confirmers, [&](const auto& entry) {
+      return entry.second->has_promises_of(map.find_server(member)->info) &&
+             std::ranges::any_of(servers.at(entry.first).threads, has_map);
+    });
+  });
+}
+
 /// Returns the former members that are still members in the latest epoch that a confirming member has adopted. The swap
 /// that evicted them may have been pending during the rollback, while they continued under the lost maps.
 std::set<ServerId> list_unadopted_evictions(const ClusterMap& map, const ServerViews& servers,
                                             const std::map<ServerId, const ServerInfo*>& confirmers) {
   std::set<ServerId> evicted_servers;
-  for (const RangeConfig& range : map.ranges) {
+  for (size_t range_index = 0; range_index < map.ranges.size(); ++range_index) {
+    const RangeConfig& range = map.ranges[range_index];
     Epoch adopted_epoch = kNoEpoch;
     for (const ServerId member : range.members) {
       const ReplicaReport* report = confirmers.contains(member) ? servers.at(member).find_report(range) : nullptr;
       if (report != nullptr) adopted_epoch = std::max(adopted_epoch, report->epoch);
     }
-    if (adopted_epoch == kNoEpoch) continue;
+    // Members that have restarted report no epoch.
+    if (adopted_epoch == kNoEpoch &&
+        (!has_new_eviction(map, range_index) || has_inherited_map(map, range, servers, confirmers)))
+      continue;
     for (const auto& [server, eviction_epoch] : range.former_members) {
       if (eviction_epoch == range.epoch && adopted_epoch < range.epoch && !map.is_removed(server))
         evicted_servers.insert(server);
@@ -238,8 +265,22 @@ RecoveryProgress assess_recovery(const ClusterMap& map, const MapFence& fence, R
   return progress;
 }
 
+bool awaits_confirmation(const ClusterMap& map, const std::optional<MapFence>& fence) {
+  return fence && (*fence == MapFence{} || map.version < fence->min_version);
+}
+
+bool has_unconfirmed_new_eviction(const ClusterMap& map, const std::optional<MapFence>& fence) {
+  return awaits_confirmation(map, fence) && std::ranges::any_of(std::views::iota(size_t{0}, map.ranges.size()),
+                                                                std::bind_front(has_new_eviction, std::cref(map)));
+}
+
+bool has_bypassed_map(const ClusterMap& other, const ClusterMap& map) {
+  return other.cluster_id == map.cluster_id && other.version >= map.version && map.lineage.size() > 1 &&
+         contains_value(other.lineage, map.lineage.rbegin()[1]) && !contains_value(other.lineage, map.lineage.back());
+}
+
 bool has_unconfirmed_eviction(const ClusterMap& map, const std::optional<MapFence>& fence) {
-  if (!fence || (*fence != MapFence{} && map.version >= fence->min_version)) return false;
+  if (!awaits_confirmation(map, fence)) return false;
   return std::ranges::any_of(map.ranges, [](const RangeConfig& range) {
     return find_element(range.former_members, range.epoch, &FormerMember::eviction_epoch) != nullptr;
   });

@@ -44,9 +44,20 @@ RecoveryProgress assess_recovery(const ClusterMap& map, const MapFence& fence, R
                                  const ServerViews& servers, const ServerThreads& replaced_threads,
                                  const std::vector<ServerId>& removed_servers = {});
 
+/// Whether `map` awaits step 2.
+bool awaits_confirmation(const ClusterMap& map, const std::optional<MapFence>& fence);
+
 /// Whether `map` awaits step 2, and evicts a member in the latest epoch of some range. A manager must not send it to a
 /// server that follows an earlier map: the remaining members would serve without pushes that the evicted ones have.
 bool has_unconfirmed_eviction(const ClusterMap& map, const std::optional<MapFence>& fence);
+
+/// The same if that very version may have made the eviction. A manager must then not send it to a server that has
+/// inherited an earlier map either, which would look as if it had stored the eviction before the rollback.
+bool has_unconfirmed_new_eviction(const ClusterMap& map, const std::optional<MapFence>& fence);
+
+/// Whether `other` continues from the predecessor of `map`, but not from `map`. The store has then committed `map` only
+/// after a rollback had discarded `other`.
+bool has_bypassed_map(const ClusterMap& other, const ClusterMap& map);
 
 /// Returns kDataLoss, with a message that tells an operator what the recovery waits for.
 Status describe_recovery(const ClusterMap& map, const RecoveryProgress& progress);

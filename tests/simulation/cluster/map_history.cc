@@ -35,6 +35,7 @@ void MapHistory::record_map(const ClusterMap& map) {
     Repair& repair = repairs_[range.id];
     if (range.members.size() >= map.replica_count) repair = {};
     for (const ServerId server : range.list_participants()) repair.participants.insert(server);
+    repair.joiners.insert(range.joiners.begin(), range.joiners.end());
     if (range.is_synced()) repair.synced_epochs.insert(range.list_participants());
     has_reported_loss_ |= range.is_lost;
     if (range.is_lost && must_survive(range.id, [&](ServerId server) {
@@ -70,7 +71,7 @@ bool MapHistory::must_survive(RangeId range, const ServerPredicate& is_dead) con
   const RangeConfig* config = get_latest_map().find_range(range);
   // A rebuild from files may also have read a log that a joiner had only in memory. The history omits a removed joiner.
   const auto has_lost_log = [&](const EpochJoiners& entry) {
-    const bool are_joiners_removed = entry.joiners.empty() && std::ranges::any_of(repair.participants, is_removed);
+    const bool are_joiners_removed = entry.joiners.empty() && std::ranges::any_of(repair.joiners, is_removed);
     return entry.synced_members.empty() && (are_joiners_removed || std::ranges::any_of(entry.joiners, has_failed));
   };
   const bool is_on_disk =

@@ -36,6 +36,7 @@ class MapHistory {
   /// What has happened to a range since it last had replica_count members.
   struct Repair {
     std::set<ServerId> participants;
+    std::set<ServerId> joiners;
     std::set<std::vector<ServerId>> synced_epochs;  // The participants of each.
   };
 

@@ -143,6 +143,30 @@ void accept_loss_of_erased_directories(Simulation& simulation) {
   }
 }
 
+/// One disk of an epoch with only two waits for an operator if no manager has heard the range's last index. This one
+/// follows the advice of `status`, provided that it names only servers whose disks have been replaced.
+void accept_unverified_disk(Simulation& simulation) {
+  Cluster& cluster = simulation.cluster;
+  const SimulatedManager& manager = cluster.get_manager(0);
+  if (!manager.is_alive() || cluster.get_options().durability != Durability::kDisk) return;
+  const StatusResponse status = manager.node.get_status();
+  const auto has_lost_files = [&](ServerId server) { return cluster.get_server(server).has_lost_files; };
+  for (const StalledRange& stall : status.stalled_ranges) {
+    const RangeConfig& range = *status.map.find_range(stall.range);
+    const std::vector<ServerId> servers = parse_advised_servers(stall.reason);
+    const auto has_two_disks = [&](const EpochJoiners& entry) {
+      const auto was_member = [&](const FormerMember& member) { return member.eviction_epoch > entry.epoch; };
+      return entry.joiners.size() + range.members.size() + std::ranges::count_if(range.former_members, was_member) == 2;
+    };
+    if (!stall.reason.starts_with("the files that returned may be old") || range.min_rebuilt_index != kNoLogIndex ||
+        !std::ranges::all_of(servers, has_lost_files) ||
+        (status.map.replica_count > 2 && std::ranges::none_of(range.joiner_history, has_two_disks)))
+      continue;
+    record_probe("unverified_disk_accepted");
+    accept_loss_of_servers(simulation, servers);
+  }
+}
+
 /// If all voters but one are dead, the managers wait for proof of one end. This operator follows their advice.
 void replace_dead_voter(Simulation& simulation) {
   Cluster& cluster = simulation.cluster;
@@ -156,6 +180,7 @@ void replace_dead_voter(Simulation& simulation) {
   if (dead_voters.empty() || live_count >= 2 || !manager.is_alive()) return;
   const auto is_advice = [](const StalledRange& stall) { return stall.reason.starts_with("all servers but one"); };
   if (std::ranges::none_of(manager.node.get_status().stalled_ranges, is_advice)) return;
+  if (dead_voters.size() <= 2) throw Violation("progress: two dead voters need an operator");
   record_probe("dead_voter_replaced");
   SimulatedServer& voter = cluster.get_server(simulation.scheduler.get_random().draw_element(dead_voters));
   voter.get_host().process == nullptr ? void(cluster.restart_server(voter))
@@ -230,6 +255,7 @@ void start_removing_dead_witnesses(Simulation& simulation) {
   simulation.scheduler.schedule_task(1s, [&simulation] {
     remove_dead_witnesses(simulation);
     remove_erased_participants(simulation);
+    accept_unverified_disk(simulation);
     erase_abandoned_servers(simulation);
     replace_dead_voter(simulation);
     start_removing_dead_witnesses(simulation);

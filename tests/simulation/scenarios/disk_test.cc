@@ -93,12 +93,22 @@ TEST(DiskDurability, SurvivesASecondPowerLossInEachEpochOfTheRecovery) {
   }
 }
 
-TEST(DiskDurability, RecoversWithoutAMachineThatDoesNotReturn) {
+/// Expects a wait for the dead members at `positions`, and removes them as `status` advises.
+void remove_awaited_members(Scenario& scenario, const std::vector<ChainPosition>& positions) {
+  std::vector<ServerId> expected_servers;
+  expected_servers.reserve(positions.size());
+  for (const ChainPosition position : positions) expected_servers.push_back(scenario.get_member(position).info.id);
+  scenario.scheduler.run_for(5s);
+  EXPECT_TRUE(std::ranges::is_permutation(run_advised_removal(scenario), expected_servers));
+}
+
+TEST(DiskDurability, RecoversOnceAMachineThatDoesNotReturnIsRemoved) {
   run_scenario(make_durable_options(), [](Scenario& scenario) {
     cut_power_of_servers(scenario.cluster, scenario.scheduler.get_random());
     for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) {
       if (server != &scenario.get_member(kTail)) scenario.cluster.restart_server(*server);
     }
+    remove_awaited_members(scenario, {kTail});
     scenario.wait_for_repair();
   });
 }
@@ -130,6 +140,7 @@ TEST(DiskDurability, UsesAnOldFileOnlyTogetherWithTheJoinerLog) {
       for (const ServerId member : scenario.get_range().members)
         scenario.cluster.get_server(member).data_disk.files.clear();
     });
+    remove_awaited_members(scenario, {kHead, kMiddle});
   });
 }
 
@@ -141,6 +152,7 @@ TEST(DiskDurability, SurvivesCorruptFilesOnTwoMembers) {
         corrupt_files(scenario.get_member(position).data_disk, scenario.scheduler.get_random());
       }
     });
+    remove_awaited_members(scenario, {kMiddle, kTail});
   });
 }
 

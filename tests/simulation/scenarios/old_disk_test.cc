@@ -1,5 +1,6 @@
 #include "base/containers.h"
 #include "cluster/power.h"
+#include "faults/frame_filters.h"
 #include "scenarios/scenario.h"
 #include "workload/operations.h"
 
@@ -97,6 +98,65 @@ TEST(OldDisk, TwoOfThemWaitForTheThirdWhetherOrNotTheManagersRestart) {
   }
 }
 
+TEST(OldDisk, TwoThatLackOnlyThePushAfterTheLastHeartbeatWaitForTheThird) {
+  run_scenario(make_old_disk_options(3), [](Scenario& scenario) {
+    SimulatedServer& head = scenario.get_member(kHead);
+    SimulatedServer& middle = scenario.get_member(kMiddle);
+    const VirtualDisk::Image image = middle.data_disk.take_image();
+    cut_power_with_old_disk(scenario, scenario.get_member(kTail));
+    middle.data_disk.restore_image(image);
+    restore_power_except(scenario, {&head});
+    const std::string head_id = fmt::format("{:016x}", to_underlying(head.info.id));
+    EXPECT_NE(wait_for_stall_reason(scenario).find(head_id), std::string::npos);
+  });
+}
+
+TEST(OldDisk, BesideAnUnreadableOneServesNothingAfterTheManagersHaveFailedToo) {
+  for (const Durability durability : {Durability::kMemory, Durability::kDisk}) {
+    SimulationOptions options = make_old_disk_options(3);
+    options.cluster.durability = durability;
+    Scenario scenario(options, /*seed=*/1, /*is_traced=*/false);
+    scenario.start();
+    SimulatedServer& paused = scenario.get_member(kTail);
+    paused.pause();
+    scenario.wait_for_eviction(paused);
+    scenario.train_for(500ms);
+    SimulatedServer& corrupt_server = scenario.get_member(kMiddle);
+    cut_power_with_old_disk(scenario, scenario.get_member(kHead));
+    scenario.cluster.restart_managers();
+    for (const auto& [path, file] : corrupt_server.data_disk.files) {
+      if (path.ends_with(".snapshot") || path.ends_with(".joiner-log")) file->content.at(40) ^= std::byte{1};
+    }
+    restore_power(scenario.cluster);
+    const std::string corrupt_id = fmt::format("{:016x}", to_underlying(corrupt_server.info.id));
+    const std::string reason = wait_for_stall_reason(scenario);
+    EXPECT_NE(reason.find(corrupt_id), std::string::npos) << reason;
+  }
+}
+
+// Expected failure: every byte is as after a power loss at the time of the old disk.
+TEST(OldDisk, TheLastOneLosesNoPushAfterTheLastHeartbeat) {
+  SimulationOptions options = make_old_disk_options(3);
+  options.workload.worker_count = 0;
+  Scenario scenario(options, /*seed=*/1, /*is_traced=*/false);
+  scenario.start();
+  SimulatedServer& paused = scenario.get_member(kTail);
+  paused.pause();
+  scenario.wait_for_eviction(paused);
+  Worker& worker = scenario.open_worker("writer");
+  scenario.train_for(500ms);
+  scenario.hold_frames(match_frames(FrameType::kServerHeartbeat));
+  const VirtualDisk::Image image = scenario.get_member(kHead).data_disk.take_image();
+  scenario.wait_for_success(worker.push({scenario.create_row()}));
+  worker.crash();
+  cut_power_of_servers(scenario.cluster, scenario.scheduler.get_random());
+  scenario.get_member(kHead).data_disk.restore_image(image);
+  scenario.get_member(kMiddle).data_disk.restore_image({});
+  scenario.end_faults();
+  scenario.wait_for_repair();
+  EXPECT_THROW(scenario.finish(), Violation);
+}
+
 TEST(OldDisk, AServerWithTheDirectoryIdOfAnotherIsNotAdmitted) {
   run_scenario(make_old_disk_options(3), [](Scenario& scenario) {
     SimulatedServer& first = scenario.cluster.add_server();
@@ -149,7 +209,7 @@ TEST(OldDisk, WaitsForASecondDiskEvenIfTheThirdIsEmpty) {
       restore_power_except(scenario, {&head, is_middle_empty ? nullptr : &middle});
       const std::string head_id = fmt::format("{:016x}", to_underlying(head.info.id));
       EXPECT_NE(wait_for_stall_reason(scenario).find(head_id), std::string::npos);
-      scenario.cluster.restart_server(head);
+      restore_power(scenario.cluster);
       scenario.wait_for_repair();
     });
   }

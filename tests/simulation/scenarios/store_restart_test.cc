@@ -464,6 +464,25 @@ TEST(StoreRestart, AnEvictionThatCommitsAfterTheRollbackWaitsForTheEvictedServer
   }
 }
 
+TEST(StoreRestart, AnEvictionThatCommitsAfterTheRollbackWaitsAlsoIfTheRemainingMemberHasRestarted) {
+  SimulationOptions options = make_store_restart_options(3, Durability::kDisk);
+  options.cluster.spare_count = 1;
+  run_scenario(options, [](Scenario& scenario) {
+    Cluster& cluster = scenario.cluster;
+    const std::vector current_servers = {&scenario.get_member(kHead), &scenario.get_member(kMiddle)};
+    SimulatedServer& stale_server = scenario.get_member(kTail);
+    const MapVersion version = cluster.get_map().version;
+    VirtualStore::Records image = cluster.get_store().records;
+    image[kMapKey] = encode_record(make_eviction_map(cluster.get_map(), stale_server.info.id));
+    for (const SimulatedServer* server : current_servers) scenario.isolate_process(*server);
+    revert_manager_disks(scenario, image);
+    const SimulatedServer& successor = cluster.restart_server(stale_server);
+    scenario.wait_until("the read of the eviction", [&] { return cluster.get_map().version > version; });
+    expect_wait_for_servers(scenario, current_servers);
+    EXPECT_EQ(successor.nodes[0].get_map().version, version);
+  });
+}
+
 TEST(StoreRestart, LosesNothingIfAnOperatorRemovesAMemberThatIsGone) {
   for (const Durability durability : {Durability::kMemory, Durability::kDisk}) {
     run_scenario(make_store_restart_options(3, durability), [](Scenario& scenario) {

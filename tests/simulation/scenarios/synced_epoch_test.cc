@@ -217,9 +217,9 @@ TEST(SyncedEpoch, TheOldRowsAreNotServedIfTheOnlyDirectoryIsOldOrLacksItsSnapsho
       disk.restore_image(image);
     } else {
       std::erase_if(disk.files, [](const auto& entry) { return entry.first.ends_with(".snapshot"); });
-      scenario.cluster.restart_managers();  // Neither they nor the map then know an applied index.
+      scenario.cluster.restart_managers();  // They and the map then know only an index that any rebuild reaches.
       ClusterMap map = scenario.cluster.get_map();
-      map.ranges.front().min_rebuilt_index = kNoLogIndex;
+      map.ranges.front().min_rebuilt_index = kNoLogIndex + 1;
       publish_successor_map(scenario, std::move(map));
     }
     paused.resume();
@@ -334,6 +334,25 @@ TEST(SyncedEpoch, RestartedManagersRefuseAnOldDirectoryBesideAnEmptyOne) {
     paused.resume();
     restore_power(scenario.cluster);
     expect_no_live_member(scenario);
+  }
+}
+
+TEST(SyncedEpoch, RestartedManagersAcceptACurrentDirectoryBesideAnEmptyOne) {
+  for (const Durability durability : {Durability::kMemory, Durability::kDisk}) {
+    SimulationOptions options = kOneChainOptions;
+    options.cluster.durability = durability;
+    run_scenario(options, [](Scenario& scenario) {
+      SimulatedServer& paused = evict_tail(scenario);
+      push_new_row(scenario);
+      scenario.train_for(200ms);
+      scenario.crash_members();
+      scenario.train_for(2s);
+      scenario.cluster.restart_managers();
+      scenario.get_member(kMiddle).data_disk.restore_image({});
+      paused.resume();
+      restore_power(scenario.cluster);
+      expect_full_repair(scenario);
+    });
   }
 }
 

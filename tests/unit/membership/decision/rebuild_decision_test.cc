@@ -45,8 +45,10 @@ class RebuildFromFiles : public testing::Test {
     stored_replicas_.file_positions.at({range_.id, ServerId{directory_id}, ServerId{10 + directory_id}}).reset();
   }
 
+  void set_state(uint64_t id, ServerState state) { map_.find_server(ServerId{id})->state = state; }
+
   void reuse_address_after_stop(uint64_t id) {
-    map_.find_server(ServerId{id})->state = ServerState::kStopped;
+    set_state(id, ServerState::kStopped);
     add_process(20 + id, id, ServerState::kServing);
     map_.servers.back().info.directory_id = DiskId{20 + id};
   }
@@ -63,6 +65,7 @@ TEST_F(RebuildFromFiles, UsesTheAvailableOneOfSeveralProcessesOnADisk) {
   return_disk(1, {Epoch{5}, LogIndex{20}});
   add_process(21, 1, ServerState::kEvicted);
   return_disk(2, {Epoch{5}, LogIndex{10}});
+  return_disk(3, {Epoch{5}, LogIndex{10}});
   EXPECT_EQ(make_plan().rebuild, (Rebuild{.target = ServerId{11}, .former_member = ServerId{1}}));
 }
 
@@ -77,6 +80,8 @@ TEST_F(RebuildFromFiles, WaitsForAThirdDiskThatIsBeingRead) {
 TEST_F(RebuildFromFiles, TwoDisksDecideOnlyIfTheyReachTheLastIndexThatTheManagerHeard) {
   return_disk(1, {Epoch{5}, LogIndex{10}});
   return_disk(2, {Epoch{5}, LogIndex{10}});
+  EXPECT_EQ(make_plan().missing_servers, std::vector{ServerId{3}}) << "a crash may follow the last heartbeat";
+  set_state(3, ServerState::kStopped);
   EXPECT_TRUE(make_plan().rebuild);
   for (const std::optional<LogIndex> index : {std::optional<LogIndex>(), std::optional(LogIndex{11})}) {
     set_last_heard_index(index);
@@ -84,6 +89,16 @@ TEST_F(RebuildFromFiles, TwoDisksDecideOnlyIfTheyReachTheLastIndexThatTheManager
   }
   return_disk(3, {Epoch{5}, LogIndex{10}});
   EXPECT_EQ(make_plan().missing_servers.size(), 3);
+}
+
+TEST_F(RebuildFromFiles, OneDiskBesideCorruptOnesNeedsAHeardIndexOrAnOperator) {
+  return_disk(1, {Epoch{5}, LogIndex{10}});
+  for (const uint64_t directory_id : {2, 3}) return_corrupt_disk(directory_id);
+  EXPECT_TRUE(make_plan().rebuild);
+  set_last_heard_index(std::nullopt);
+  EXPECT_EQ(make_plan().missing_servers, (std::vector{ServerId{2}, ServerId{3}}));
+  for (const uint64_t id : {2, 3}) set_state(id, ServerState::kRemoved);
+  EXPECT_TRUE(make_plan().rebuild);
 }
 
 TEST_F(RebuildFromFiles, OnlyTwoDisksDecideWithoutAStoppedServerWhoseAddressIsReused) {
@@ -114,6 +129,7 @@ TEST_F(RebuildFromFiles, ComparesFilesWithoutAnEpochByTheirLastIndex) {
   return_disk(3, {Epoch{0}, LogIndex{10}});
   EXPECT_EQ(make_plan().missing_servers, (std::vector{ServerId{1}, ServerId{2}}));
   return_disk(2, {Epoch{0}, LogIndex{20}});
+  return_disk(1, {Epoch{0}, LogIndex{10}});
   EXPECT_EQ(make_plan().rebuild, (Rebuild{.target = ServerId{12}, .former_member = ServerId{2}}));
 }
 
