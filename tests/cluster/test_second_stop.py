@@ -6,7 +6,7 @@ import time
 import numpy as np
 import pytest
 from harness import TIMEOUT_S, list_servers
-from test_disk_limit import DIM, assign_rows, configure_disks, set_cluster_key, start_and_create_table, stop_servers
+from test_disk_limit import DIM, assign_rows, configure_nodes, set_cluster_key, start_and_create_table, stop_servers
 
 import chainps
 
@@ -111,8 +111,13 @@ def test_training_continues_after_a_restart_on_disks_for_one_save(namespace_clus
 @pytest.mark.xfail(strict=True, reason="the disk limit allows for no checkpoint", raises=chainps.TimeoutError)
 def test_training_continues_after_two_restarts_without_periodic_checkpoints(namespace_cluster):
     cluster = namespace_cluster
-    configure_disks(cluster, 100, "--checkpoint-interval=0", server_count=3)
-    set_cluster_key(cluster, cluster.managers, "ranges", 3)  # Each is larger than the space that remains.
+    directory = cluster.directory / "disk"
+    directory.mkdir()
+    # Each range is larger than the space that the save and the checkpoint leave.
+    configure_nodes(cluster, "--checkpoint-interval=0", "--checkpoint-dir", directory / "checkpoints", ranges=3)
+    set_cluster_key(cluster, cluster.servers, "servers_directory", f'"{directory / "servers"}"')
+    for name in cluster.servers:
+        cluster.hosts[name].run_command("mount", "-t", "tmpfs", "-o", "size=100M", "none", directory)
     start_and_create_table(cluster)
     ids = np.arange(45_000)  # 95% of the memory limit.
     assign_rows(cluster, ids)
