@@ -12,24 +12,12 @@
 #include <future>
 
 #include "base/time.h"
-#include "os/file.h"
+#include "os/process_descriptors.h"
 
 namespace chainps::bench {
 namespace {
 
-// The same on every architecture, and missing from the headers of glibc 2.28.
-constexpr int kPidfdOpenCall = 434;
-constexpr int kPidfdGetfdCall = 438;
 constexpr int kSystemCallStopSignal = SIGTRAP | 0x80;
-
-/// Returns the numeric names in a directory of /proc/`pid`.
-std::vector<int> list_entries(pid_t pid, std::string_view directory) {
-  std::vector<int> numbers;
-  for (const auto& entry : std::filesystem::directory_iterator(fmt::format("/proc/{}/{}", pid, directory))) {
-    numbers.push_back(std::stoi(entry.path().filename()));
-  }
-  return numbers;
-}
 
 /// Returns -1 if `socket` is not a socket.
 int get_socket_option(const FileDescriptor& socket, int option) {
@@ -49,19 +37,19 @@ bool set_signature_key(const FileDescriptor& socket, uint16_t key_length) {
 /// Belongs to one thread, whose exit detaches from the process.
 class Tracer {
  public:
-  explicit Tracer(pid_t pid) : pid_(pid), process_(static_cast<int>(syscall(kPidfdOpenCall, pid, 0))) {}
+  explicit Tracer(pid_t pid) : pid_(pid), process_(pid) {}
   ~Tracer() {
     for (const FileDescriptor& socket : sockets_) set_signature_key(socket, 0);
   }
 
   void attach_process() {
-    for (const pid_t thread : list_entries(pid_, "task")) {
+    for (const pid_t thread : list_process_entries(pid_, "task")) {
       if (ptrace(PTRACE_SEIZE, thread, nullptr, PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACECLONE) != 0 && errno != ESRCH) {
         throw_errno("cannot trace process {} to isolate it", pid_);
       }
       ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
     }
-    for (const int descriptor : list_entries(pid_, "fd")) {
+    for (const int descriptor : list_process_entries(pid_, "fd")) {
       if (!block_socket(descriptor)) throw_errno("cannot isolate descriptor {} of process {}", descriptor, pid_);
     }
   }
@@ -96,14 +84,13 @@ class Tracer {
 
   /// Ignores a descriptor that is closed or is no TCP socket.
   bool block_socket(int descriptor) {
-    FileDescriptor socket(static_cast<int>(syscall(kPidfdGetfdCall, process_.get(), descriptor, 0)));
-    if (!socket) return errno == EBADF;
+    FileDescriptor socket = process_.duplicate_descriptor(descriptor);
     if (get_socket_option(socket, SO_PROTOCOL) != IPPROTO_TCP) return true;
     return set_signature_key(sockets_.emplace_back(std::move(socket)), 1);
   }
 
   pid_t pid_;
-  FileDescriptor process_;
+  ProcessDescriptors process_;
   /// These duplicates also delay a close() by the process until its peer can learn of it.
   std::vector<FileDescriptor> sockets_;
 };

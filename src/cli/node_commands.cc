@@ -13,6 +13,7 @@
 #include "cli/server_stop.h"
 #include "cli/termination.h"
 #include "etcd/configuration.h"
+#include "etcd/connection_limiter.h"
 #include "etcd/member.h"
 #include "etcd/member_monitor.h"
 #include "etcd/membership.h"
@@ -192,8 +193,10 @@ void run_manager(const ControlNodeArguments& arguments, ManagerOptions options, 
   const TerminationSignals signals;
   options.on_ready = notify_service_manager;
   const ManagerProcess process(options);
+  std::optional<EtcdConnectionLimiter> etcd_limiter;
   std::jthread etcd_supervisor;
   if (runs_etcd) {
+    etcd_limiter.emplace(options.cluster, options.manager_index);
     etcd_supervisor = supervise_process(
         get_etcd_member_name(options.manager_index),
         {.arguments = {"/proc/self/exe", "etcd", "--cluster", std::filesystem::absolute(arguments.cluster_file),
@@ -202,7 +205,8 @@ void run_manager(const ControlNodeArguments& arguments, ManagerOptions options, 
         [monitor = EtcdMemberMonitor(options.cluster, options.manager_index,
                                      choose_etcd_directory(arguments, options.manager_index))]() mutable {
           return monitor.check_restart();
-        });
+        },
+        [&etcd_limiter](ProcessId etcd) { etcd_limiter->set_process(etcd); });
   } else if (const auto path = std::filesystem::absolute(arguments.cluster_file);
              path.filename() == kClusterFileName && LocalCluster::exists(path.parent_path())) {
     etcd_supervisor = supervise_etcd_members(path.parent_path(), /*is_detached=*/true);

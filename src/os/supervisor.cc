@@ -7,9 +7,10 @@
 
 namespace chainps {
 
-std::jthread supervise_process(std::string name, ProcessSpec spec, std::function<bool()> needs_restart) {
-  return std::jthread([name = std::move(name), spec = std::move(spec),
-                       needs_restart = std::move(needs_restart)](const std::stop_token& stop_token) {
+std::jthread supervise_process(std::string name, ProcessSpec spec, std::function<bool()> needs_restart,
+                               std::function<void(ProcessId)> on_start) {
+  return std::jthread([name = std::move(name), spec = std::move(spec), needs_restart = std::move(needs_restart),
+                       on_start = std::move(on_start)](const std::stop_token& stop_token) {
     constexpr Duration kCheckInterval = 1s;
     ProcessId process;
     while (!stop_token.stop_requested()) {
@@ -21,6 +22,7 @@ std::jthread supervise_process(std::string name, ProcessSpec spec, std::function
         if (!is_running(process)) {
           process = spawn_process(spec, ProcessLifetime::kEndsWithCaller);
           write_log("started {} with pid {}", name, process.pid);
+          on_start(process);
         }
       } catch (const std::exception& error) {
         write_error("cannot supervise {}: {}", name, error.what());
