@@ -1,5 +1,6 @@
 """`chainps run` with a loopback address for each host. slurm_checks.py runs it under a real Slurm."""
 
+import glob
 import os
 import re
 import shutil
@@ -77,8 +78,19 @@ def test_job_continues_on_other_hosts_and_ends_with_a_checkpoint(job):
     assert checkpoint.parent == job.run_directory / "checkpoints"
     assert (checkpoint / "manifest.chainps").exists()
     job.wait_until_listed(checkpoint)
-    assert len(list(job.run_directory.glob("checkpoints/*/manifest.chainps"))) <= 3  # Two periodic ones, and the final.
     assert not list(job.directory.glob("chainps-etcd-*"))
+
+
+def test_retention_bounds_the_periodic_checkpoints(job):
+    job.train([1], "--checkpoint-interval=1")
+    seen_paths = set()
+
+    def list_manifests():
+        paths = glob.glob("checkpoints/*/manifest.chainps", root_dir=job.run_directory)  # noqa: PTH207
+        seen_paths.update(paths)
+        return paths
+
+    wait_until(list_manifests, lambda paths: len(seen_paths) >= 4 and len(paths) == 2)
 
 
 def test_job_rolls_back_only_if_allowed_and_never_starts_empty(job):

@@ -186,10 +186,10 @@ def test_drains_time_out_ten_seconds_after_the_last_copy(namespace_cluster):
     assert len(timeout_times) >= 2
     # The first stop can start a repair, whose copy extends the other drains. See also the unit test of MoveProgress.
     progress_times = list_log_times(cluster, stopping, "draining before the exit")
+    assert max(timeout_times) - min(progress_times) < 40  # Copies do not extend the drains without end.
     progress_times += list_log_times(cluster, cluster.managers, r"joiners \[server-|server-\d caught up")
     for timeout_time in timeout_times:
         assert any(5 < timeout_time - progress_time < 15 for progress_time in progress_times)
-    assert max(timeout_times) - min(progress_times) < 40  # Copies do not extend the drains without end.
 
 
 def test_save_that_is_written_during_the_drain_has_every_push(namespace_cluster):

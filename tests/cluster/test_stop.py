@@ -201,17 +201,10 @@ def test_sigterm_to_every_process_of_a_local_cluster_loses_no_push(cluster):
     assert (check_counts(cluster) >= steps).all()
 
 
-def test_server_that_inherits_an_ignored_sigint_stops_at_that_signal(namespace_cluster):
+def test_server_that_inherits_an_ignored_sigint_exits_if_it_gets_one_during_its_start(start_process, tmp_path):
     """A shell starts its background jobs so."""
-    cluster = namespace_cluster
-    cluster.configure_nodes()
-    for name in cluster.servers:
-        cluster.node_commands[name] = ["sh", "-c", 'trap "" INT; exec "$@"', "sh", *cluster.node_commands[name]]
-    cluster.start_nodes(*cluster.node_commands)
-    with run_workers(cluster) as steps:
-        wait_for_steps(steps)
-        cluster.signal_nodes(signal.SIGINT, *cluster.servers)
-        wait_for_exits(cluster, *cluster.servers)
-        cluster.start_nodes(*cluster.servers)
-        wait_for_steps(steps)
-    assert (check_counts(cluster) >= steps).all()
+    os.mkfifo(cluster_file := tmp_path / "cluster.toml")
+    server = start_process("sh", "-c", 'trap "" INT; exec "$@"', "sh", "chainps", "server", "--cluster", cluster_file)
+    with cluster_file.open("w"):  # This returns once the server reads the file.
+        server.send_signal(signal.SIGINT)
+        assert server.wait(TIMEOUT_S) == -signal.SIGINT
