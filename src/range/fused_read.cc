@@ -80,7 +80,8 @@ bool has_conditional_write(const TableSet& tables, const Buffer& fragment) {
     const SectionHeader& header = section.header;
     const RowTable* rows = tables.find_table(header.table);
     const RowAdmission admission = rows != nullptr ? tables.get_admission(header, *rows) : RowAdmission{};
-    is_found |= is_conditional(header.kind) || header.kind == SectionKind::kDelete || admission.min_push_count > 1 ||
+    is_found |= is_conditional(header.kind) || header.kind == SectionKind::kDelete ||
+                header.kind == SectionKind::kClamp || admission.min_push_count > 1 ||
                 (rows != nullptr && tables.skips_new_rows(header, *rows));
   });
   return is_found;

@@ -57,6 +57,25 @@ void replace_expected_rows(const SectionSlice& slice, const float* row_pairs) {
   }
 }
 
+/// Invariant: a value within its bound stays as it is, so no push that the writer has not read is erased.
+void clamp_rows(const SectionSlice& slice, const float* row_pairs) {
+  const size_t dim = slice.section.header.dim / 2;
+  std::vector<float> current(dim);
+  std::vector<float> coefficients(2 * dim);
+  for (size_t index = 0; index < slice.found.ids.size(); ++index, row_pairs += 2 * dim) {
+    const FoundRows row{slice.found.ids.subspan(index, 1), slice.found.rows.subspan(index, 1)};
+    slice.table.read_found_rows(row, current.data());
+    for (size_t column = 0; column < dim; ++column) {
+      const float scale = row_pairs[column];
+      const float offset = row_pairs[dim + column];
+      const bool is_kept = scale == 0 && (std::signbit(scale) ? current[column] > offset : current[column] < offset);
+      coefficients[column] = is_kept ? 1 : scale;
+      coefficients[dim + column] = is_kept ? 0 : offset;
+    }
+    slice.table.transform_found_rows(row, coefficients.data());
+  }
+}
+
 void write_slice(const TableSet& tables, const RequestHeader& fragment, const SectionSlice& slice, Buffer& storage) {
   const auto& [section, table, first_row, found] = slice;
   const SectionHeader& header = section.header;
@@ -74,6 +93,8 @@ void write_slice(const TableSet& tables, const RequestHeader& fragment, const Se
     table.assign_found_states(found, values);
   } else if (header.kind == SectionKind::kTransform) {
     table.transform_found_rows(found, values);
+  } else if (header.kind == SectionKind::kClamp) {
+    clamp_rows(slice, values);
   } else {
     // The replay of a log must produce the rows that its writer served.
     table.assign_found_rows(found, values, /*is_warm_start=*/header.kind != SectionKind::kAssignVersion1);

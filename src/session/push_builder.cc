@@ -35,8 +35,9 @@ RowPartition partition_rows(const RangeIndex& ranges, std::span<const PushPart> 
     const auto flags =
         static_cast<uint8_t>((part.learning_rate ? 0 : kDefaultLearningRate) |
                              (excludes_padding ? kExcludesPadding : 0) | (is_ordered ? kOrderedWrite : 0));
+    const bool assigns_bounds = part.kind == SectionKind::kClamp && ranges.get_active_version() < kClampVersion;
     id_parts.push_back({{.table = part.table->id,
-                         .kind = part.kind,
+                         .kind = assigns_bounds ? SectionKind::kTransform : part.kind,
                          .dim = dim,
                          .learning_rate = learning_rate,
                          .definition_version = part.table->get_version(),

@@ -15,7 +15,7 @@ constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
 
 Status validate_section_header(const SectionHeader& header, Operation operation, size_t remaining_bytes) {
   const bool is_fused_read = header.kind == SectionKind::kRead && operation == Operation::kStage;
-  if (header.kind > SectionKind::kDelete || (header.is_read() != (operation == Operation::kPull) && !is_fused_read)) {
+  if (header.kind > SectionKind::kClamp || (header.is_read() != (operation == Operation::kPull) && !is_fused_read)) {
     return make_status(kInvalid, "section kind {} is not valid in operation {}", to_underlying(header.kind),
                        to_underlying(operation));
   }

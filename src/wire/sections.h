@@ -28,7 +28,14 @@ enum class SectionKind : uint32_t {
   kReplace = 8,            // In kStage: a row has its expected values, then those that replace them. Keeps the state.
   kReplaceState = 9,       // In kStage: the same for the optimizer state.
   kDelete = 10,            // In kStage: removes the rows, which then read as their initial values. `dim` is 0.
+  /// In kStage, since kClampVersion: like kTransform, but a scale of +0 makes its offset an upper bound, and -0 a
+  /// lower.
+  kClamp = 11,
 };
+
+inline constexpr uint32_t kClampVersion = 5;
+
+inline bool is_transform(SectionKind kind) { return kind == SectionKind::kTransform || kind == SectionKind::kClamp; }
 
 inline bool is_conditional(SectionKind kind) {
   return kind == SectionKind::kReplace || kind == SectionKind::kReplaceState;
@@ -46,7 +53,7 @@ inline bool is_optimizer_state(SectionKind kind) {
 inline uint32_t get_section_dim(const TableSpec& spec, SectionKind kind) {
   if (kind == SectionKind::kDelete) return 0;
   const uint32_t dim = is_optimizer_state(kind) ? get_state_dim(spec) : spec.dim;
-  return kind == SectionKind::kTransform || is_conditional(kind) ? 2 * dim : dim;
+  return is_transform(kind) || is_conditional(kind) ? 2 * dim : dim;
 }
 
 /// SectionHeader::flags: the client replaces learning_rate when it changes the definition_version.

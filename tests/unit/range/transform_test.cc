@@ -55,6 +55,15 @@ TEST_F(TransformTest, StartsFromTheInitialValueAndKeepsTheState) {
   EXPECT_EQ(tables_.get_row_count(), 1);
 }
 
+TEST_F(TransformTest, ClampsOnlyAValueBeyondItsBound) {
+  create_table(Optimizer::make_sgd(1));
+  for (const auto& [scale, offset, expected] :
+       {std::array{0.0F, 5.0F, 3.0F}, {-0.0F, 1, 3}, {0, 2, 2}, {-0.0F, 4, 4}, {1, 0, 4}}) {
+    write_pair(SectionKind::kClamp, scale, offset);
+    EXPECT_THAT(read_row(), ElementsAre(expected));
+  }
+}
+
 TEST_F(TransformTest, SkipsARowThatACopyHasNotDelivered) {
   create_table(Optimizer::make_sgd(1));
   tables_.set_copy_cursor(RowCursor{});
