@@ -27,7 +27,7 @@ That also undid writes, and had three regressions.
 | The log kept its memory, and waited for a manager | The backup is a table that the end of the batch drops. Without memory, or after 2 s without a manager, the write proceeds with a warning. |
 
 Once a backup has begun, each table joins it before its first write, so all later writes of the batch can be made again. A load of optimizer state, a write outside the batch,
-`run_once` and a normal `close` drop it. `tests/python/test_job_swap_backup.py` interrupts a swap before each of its writes.
+and `run_once` drop it. After [a normal `close`](bugs/orderly-exit-completes-unfinished-work.md), it is restored only if the program continues that epoch. `tests/python/test_job_swap_backup.py` interrupts a swap before each of its writes.
 Four workers with 60,000 rows, a `Dense` and local layers were also killed 25 times at random moments after the start of a swap, with tied weights, pending steps, bfloat16 and
 unbounded ids. 14 restarts restored a backup, and all counts were exact. That run found that `copy.deepcopy` and `clone` of an unbounded table's entry returned the entry itself,
 so an edit of the copy changed the program's backup. They now copy (`test_edit_of_a_copy_of_stored_rows_keeps_the_original`).

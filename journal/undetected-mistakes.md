@@ -10,7 +10,7 @@ The manual listed eight mistakes that "no library can detect". An independent, m
 | The program's own average | Without DDP, `copy_` of an ordinary tensor into a gradient is refused | Nothing. It also refuses an edit through a buffer, which an earlier attempt had tried to keep. |
 | A push outside the batches | Refused after the first save, for the tables that the job trains | Other tables, and an edit without a job |
 | The same name and tables | None | It is exactly a restart |
-| A new rate before a scheduler's step | None | See restart-rules.md |
+| A new rate before a scheduler's step | [Copies of the schedulers](bugs/new-rate-before-a-scheduler-step.md) are stepped and compared | Custom schedulers |
 | A crash during a swap | The restart raises before the second overwrite | The trained values are lost; see below, and [the later backup](swap-backup.md) |
 
 A second check found that the items' checksums made sparse batches dense, and included tensors that objects cache at their first use. Both are fixed.

@@ -56,6 +56,9 @@ enum class WriteKind : uint8_t {
   kReplace,
   kReplaceState,  // The same for the optimizer state.
   kDelete,        // As for Client::delete_rows(). `values` is empty.
+  /// For language bindings: like kTransform, but a scale of +0 makes its offset an upper bound, and -0 a lower one.
+  /// Until `chainps upgrade --finalize`, the bound is assigned.
+  kClamp,
 };
 
 /// One table's part of a push.

@@ -32,6 +32,8 @@ class Future {
   [[nodiscard]] bool is_ready() const;
   /// Returns the step of a push, and 0 for any other call.
   [[nodiscard]] uint64_t get_step() const;
+  /// For ShardLease: returns kOk unless this is a push that has completed without effect. A flush still reports that.
+  [[nodiscard]] StatusCode get_failure_code() const;
 
   /// Returns when the call has succeeded, and throws Error if it has failed. After `timeout` it throws kTimeout (for a
   /// push, PushTimeoutError); the call continues, and may be awaited again.

@@ -12,6 +12,7 @@
 
 namespace chainps {
 
+struct FailedPushes;
 class HeldLease;
 class QueueStore;
 class ShardFinder;
@@ -55,9 +56,6 @@ struct QueueProgress {
 /// Once the lease has ended, as by a takeover, its pushes succeed but apply nothing: the next holder makes them.
 class ShardLease {
  public:
-  /// The nth push of a batch has the offset `n * kOffsetsPerPush`. Bindings number other writes in between.
-  static constexpr uint64_t kOffsetsPerPush = 1'000'000;
-
   ShardLease(ShardLease&&) noexcept;
   ShardLease& operator=(ShardLease&&) = delete;
   ~ShardLease();
@@ -70,7 +68,7 @@ class ShardLease {
   /// Returns false if the lease has ended. That of an endless shard ends after `lease_timeout` if another shard waits.
   bool begin_batch(uint64_t batch_index);
   /// Like Client::push(), and stores the shard's position in the same push. Skips those that an earlier holder has
-  /// applied, so a batch must make the same pushes in the same order each time. After a refusal, retry or release().
+  /// applied, and throws for those that have failed before them, so a batch must make the same calls each time.
   /// After a timeout, wait for the future or retry with the step.
   void push(std::vector<TablePush> pushes, const PushOptions& options = {});
   /// Declares that all batches are trained. Returns false if the lease had ended.
@@ -79,15 +77,22 @@ class ShardLease {
   void release(std::string_view error = {});
 
   // For language bindings that send the pushes themselves, each after its predecessor has completed.
-  /// Like release(), but counts no attempt, because a peer of this worker has failed and the shard has not.
+  /// Like release(), for a caller that only logs the error. The next flush still reports the pushes that have failed.
+  void release_in_finalizer(std::string_view error = {});
+  /// Like that, but counts no attempt, because a peer of this worker has failed and the shard has not.
   void abandon();
   /// Returns the offset up to which earlier holders have applied the batch, or UINT64_MAX if they have finished it.
   [[nodiscard]] uint64_t get_applied_offset(uint64_t batch_index) const;
+  [[nodiscard]] std::vector<FailedPushes> list_earlier_failures(uint64_t batch_index) const;
+  /// Returns whether an earlier holder has stored a position with `is_load` in this batch, or in a later one.
+  [[nodiscard]] bool has_applied_load(uint64_t batch_index) const;
   /// Returns the part that makes a push belong to this lease. It is valid until the next call.
-  TablePush make_position_part(uint64_t batch_index, uint64_t offset);
+  TablePush make_position_part(uint64_t batch_index, uint64_t offset, const std::vector<FailedPushes>& failures,
+                               bool is_load);
 
  private:
   friend class ShardQueue;
+  struct Pushes;
 
   ShardLease(std::shared_ptr<ShardFinder> finder, std::unique_ptr<HeldLease> lease);
 
@@ -95,8 +100,7 @@ class ShardLease {
   std::unique_ptr<HeldLease> lease_;
   std::string name_;
   uint64_t batch_index_;
-  uint64_t push_count_ = 0;      // Of the current batch.
-  uint64_t timed_out_step_ = 0;  // Of the batch's latest push, if that has timed out. `push_count_` omits it.
+  std::unique_ptr<Pushes> pushes_;
   std::chrono::steady_clock::time_point rotation_time_;
 };
 

@@ -11,7 +11,7 @@ Retries, failovers and the windows of a large pull reordered them too.
 If it has overtaken one, it and the later pulls in flight read again, one at a time. Blocking pulls of different threads stay independent.
 
 An independent, model-run check of the fix found that a shared session still started a rank's `push_pull` before its prefetch, which was waiting for the other ranks: 39 and 53 of 300 steps went backward.
-The host now starts the waiting pulls first. The reverse order stays open, because a pull that waited for the other ranks' pushes could deadlock a program with a barrier.
+The host now starts the waiting pulls first. The reverse order was [fixed later](shared-pull-overtakes-push-pull.md).
 
 | Rejected, by reasoning | Why |
 |---|---|

@@ -7,6 +7,5 @@
   is checked against `max_gradient_norm`, as it already was for NaN, so the program takes the same path again.
 - **Tests.** `test_push_after_a_refused_one_to_the_same_table_is_applied_once`, `test_replacement_that_omits_the_refused_row_is_applied_once`.
 - **Cost.** Each push in a batch copies its ids.
-- **Still open.** An unrelated push to the same rows, as with only dense tensors, if the refusal does not recur. It has the expected failure.
-- **Rejected, by argument.** Storing which pushes were refused, and raising the same errors in the repeat, is exact for blocking pushes. It needs a new field in positions and job records.
-  It cannot reproduce the call in which an asynchronous refusal surfaced, and a handler that pushes a log entry and then exits would fail at every restart.
+- **Second fix.** That left an unrelated push to the same rows, if the refusal does not recur, and C++ leases, which gave a refused push no offset.
+  Both rules are [replaced](../push-offsets.md): the repeat receives the failures of the earlier run (`test_repeated_batch_receives_a_failure_from_the_same_call`, `QueueTest.TheNextHolderReceivesTheFailuresOfABatch`).

@@ -2,12 +2,20 @@
 
 import contextlib
 import os
+import threading
 from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple, cast
 
 from chainps import _native
 from chainps._arguments import Value, convert_timeout
-from chainps.errors import NotFoundError, RolledBackError, TimeoutError, WrongClusterError
+from chainps.errors import (
+    NotFoundError,
+    PushTimeoutError,
+    RolledBackError,
+    TimeoutError,
+    UnsupportedOperationError,
+    WrongClusterError,
+)
 
 if TYPE_CHECKING:
     from chainps.client import Client
@@ -63,7 +71,8 @@ def _adopt_successor(client: "Client", successor: Successor) -> None:
     old_session, session, tables, queues = successor
     native: object = client._native
     if isinstance(native, _FollowingSession):
-        native.session, native.tables, native.follower.is_batch_void = session, tables, True
+        native.session, native.tables = session, tables
+        native.follower.void_batch()
     else:
         client._native = session
     # The handle of a table that the checkpoint lacks keeps the old cluster's id, so each use of it is refused.
@@ -121,12 +130,14 @@ class RollbackFollower:
 
     def __init__(self, client: "Client") -> None:
         self.is_batch_void = False
+        self.refuses_pushes = False
         self.is_active: Callable[[], bool] = lambda: True  # False once the program has left the loop.
         self._client = client
         self._wrapped_clients: list[Client] = []
+        self._thread_id = threading.get_ident()
 
     def begin_batch(self) -> None:
-        self.is_batch_void = False
+        self.is_batch_void = self.refuses_pushes = False
         for client in (self._client, self._client._auxiliary_client):
             if client is not None and client not in self._wrapped_clients:
                 client._native = cast(_native.Client, _FollowingSession(self, client._native))
@@ -137,6 +148,13 @@ class RollbackFollower:
         while self._wrapped_clients:
             client = self._wrapped_clients.pop()
             client._native = get_session(client)
+
+    def void_batch(self) -> None:
+        """A program that accepts the rollback itself after `next()` may have left its batch, and would lose pushes."""
+        if not self.is_batch_void and threading.get_ident() == self._thread_id:
+            window = self._client._get_push_window()
+            self.refuses_pushes = window is not None and window.is_in_loop is None
+        self.is_batch_void = True
 
     def follow_rollback(self) -> None:
         self.is_batch_void = True
@@ -165,6 +183,11 @@ class _FollowingSession:
 
     def _call_method(self, name: str, arguments: tuple[Any, ...]) -> Any:
         if self.follower.is_batch_void and self.follower.is_active():
+            if self.follower.refuses_pushes and (name == "push_pull" or name in _PUSH_METHODS):
+                raise UnsupportedOperationError(
+                    "the rollback has voided the current batch of a queue, to which this push would belong; take the "
+                    "next batch, or call close() on the iterator"
+                )
             if name == "push_pull":
                 name, arguments = "pull", (arguments[1], arguments[3])
             elif name in _PUSH_METHODS:
@@ -173,7 +196,11 @@ class _FollowingSession:
                 arguments = (self.replace_tables(arguments[0]), *arguments[1:])
             elif arguments and isinstance(arguments[0], _native.Table):
                 arguments = (*self.replace_tables([arguments])[0],)
-        result = getattr(self.session, name)(*arguments)
+        try:
+            result = getattr(self.session, name)(*arguments)
+        except PushTimeoutError as error:
+            error.future._native = cast(_native.Future, _FollowingFuture(self, error.future._native, []))
+            raise
         if name.endswith("_async"):
             return _FollowingFuture(self, result, arguments[0] if name == "pull_async" else [])
         return result

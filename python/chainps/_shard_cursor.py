@@ -6,7 +6,7 @@ from collections.abc import Callable, Generator, Iterable, Iterator
 from typing import Any
 
 from chainps import _native
-from chainps._push_window import STEPS_PER_BATCH, AppliedOffsets, ProgressRecorder
+from chainps._push_window import STEPS_PER_BATCH, AppliedOffsets, Failures, ProgressRecorder
 
 
 def decode_shard_name(name: bytes) -> str:
@@ -82,8 +82,14 @@ class ShardCursor:
         return self.batch_index * STEPS_PER_BATCH
 
     def get_applied_offsets(self) -> AppliedOffsets:
-        offset = STEPS_PER_BATCH if self._skips_pushes else self._lease.get_applied_offset(self.batch_index)
-        return AppliedOffsets(min(offset, STEPS_PER_BATCH), {})
+        if self._skips_pushes:
+            return AppliedOffsets(STEPS_PER_BATCH, {})
+        offset = min(self._lease.get_applied_offset(self.batch_index), STEPS_PER_BATCH)
+        return AppliedOffsets(offset, {}, self._lease.list_earlier_failures(self.batch_index))
+
+    def has_applied_load(self) -> bool:
+        """Once the lease has ended, the next holder makes the loads."""
+        return self._skips_pushes or self._lease.has_applied_load(self.batch_index)
 
     def complete(self) -> bool:
         """Returns whether the shard is now completed. It is not if the lease has ended."""
@@ -91,14 +97,16 @@ class ShardCursor:
 
     def release(self) -> None:
         self.is_open = False
-        if self.has_failed_peer and not self._error:
+        if self.is_exhausted or (self.has_failed_peer and not self._error):
             self._lease.abandon()
         else:
             self._lease.release(self._error.encode(errors="replace"))
 
 
-def _make_position_part(lease: _native.ShardLease, job_step: int, _load_job_step: int) -> "_native.Push":
-    return lease.make_position_part(*divmod(job_step, STEPS_PER_BATCH))
+def _make_position_part(
+    lease: _native.ShardLease, job_step: int, load_job_step: int, failures: Failures
+) -> "_native.Push":
+    return lease.make_position_part(*divmod(job_step, STEPS_PER_BATCH), failures, job_step == load_job_step)
 
 
 def _prefetch_batch(prefetch: Callable[[Any], object], batches: collections.deque[Any], batch: object) -> None:

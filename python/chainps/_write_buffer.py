@@ -16,6 +16,7 @@ from chainps.errors import InvalidArgumentError, UnsupportedOperationError
 from chainps.table import Rows
 
 STATE_KINDS = (WriteKind.ASSIGN_STATE, WriteKind.REPLACE_STATE)
+_TRANSFORM_KINDS = (WriteKind.TRANSFORM, WriteKind.CLAMP)
 
 
 class BufferedWrite(NamedTuple):
@@ -58,7 +59,7 @@ class _OverlaySession:
                 )
             ids, rows = split_rows(table, ids, output)
             for indices, values, kind in self._find_writes(table, ids):
-                if kind == WriteKind.TRANSFORM:
+                if kind in _TRANSFORM_KINDS:
                     scales, offsets = np.split(values, 2, axis=1)
                     rows[indices] = scales.astype(np.float64) * rows[indices] + offsets
                 elif kind == WriteKind.DELETE:
@@ -133,7 +134,7 @@ class _BufferingSession(_OverlaySession):
             raise InvalidArgumentError(f"ids of the tensor {spec.name!r} must select its blocks, got {ids.max()}")
         # A comparison cannot expect what the overlay only approximates: a transformed value, or FTRL's derived state.
         earlier_kinds = {write.kind for write in self._writes if write.table.get_id() == table.get_id()}
-        if kind == WriteKind.REPLACE and WriteKind.TRANSFORM in earlier_kinds:
+        if kind == WriteKind.REPLACE and not earlier_kinds.isdisjoint(_TRANSFORM_KINDS):
             raise UnsupportedOperationError(
                 f"load_state_dict() follows a write to {spec.name!r} in one run_once(), and could erase another "
                 "worker's push; use two calls of run_once(), or load inside overwrite_server_rows()"

@@ -153,6 +153,7 @@ class Client:
         self._interrupted_edits: set[tuple[int, str]] = set()
         self._push_window: PushWindow | None = None  # Set during each batch of a chainps.torch.Job.
         self._unfinished_window: PushWindow | None = None  # That of the last batch, unless it has run to its end.
+        self._repeated_failure: _native.PushAdmission | None = None  # Of a skipped `push_async`, until it is raised.
         self._last_step_error: str | None = None  # Why `last_step` does not describe the rows.
         self._update_count = 0  # Advances with each push, flush and sync, after which earlier pulls are outdated.
         self._timeout = _DEFAULT_TIMEOUT_S if timeout is None else timeout
@@ -321,16 +322,14 @@ class Client:
         """
         pushes = _make_pushes(updates, "gradients", lr)
         if receipt := self._admit_push(pushes, step, timeout):
-            self._run_push(
-                receipt, lambda: self._native.push(pushes, convert_step(step), convert_timeout(timeout), receipt)
-            )
+            run_push(receipt, lambda: self._native.push(pushes, convert_step(step), convert_timeout(timeout), receipt))
 
     def push_async(self, updates: Updates, step: int | None = None, *, lr: LearningRates = None) -> Future[None]:
         """Like `push`. The arrays may be modified as soon as it returns. Pushes are applied in step order."""
         pushes = _make_pushes(updates, "gradients", lr)
         if not (receipt := self._admit_push(pushes, step, None, is_async=True)):
-            return Future(self._native.pull_async([]), None, self)  # Completes at once.
-        return self._run_push(
+            return _SkippedPushFuture(self)
+        return run_push(
             receipt, lambda: Future(self._native.push_async(pushes, convert_step(step), receipt), None, self)
         )
 
@@ -353,7 +352,7 @@ class Client:
         pulls, rows = _make_pulls(ids, out)  # A deferred write that this publishes precedes the push.
         if not (receipt := self._admit_push(pushes, step, timeout)):
             return self.pull(ids, out=out, timeout=timeout)
-        self._run_push(
+        run_push(
             receipt,
             lambda: self._native.push_pull(pushes, pulls, convert_step(step), convert_timeout(timeout), receipt),
         )
@@ -372,19 +371,21 @@ class Client:
 
     def _assign(self, pushes: list["_native.Push"], step: int | None, timeout: float | None) -> None:
         if receipt := self._admit_push(pushes, step, timeout, is_assignment=True):
-            self._run_push(
+            run_push(
                 receipt, lambda: self._native.assign(pushes, convert_step(step), convert_timeout(timeout), receipt)
             )
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits until all workers see this one's pushes. Raises the error of a failed push that nobody awaited."""
         self._native.flush(self._run_deferred_writes(timeout))
+        self._raise_repeated_failure()
 
     def sync(self, timeout: float | None = None) -> None:
         """Flushes, then waits until this worker sees every push that was acknowledged to any worker before the call."""
         self._sync_count += 1
         with share_timeout(timeout):
             self._native.sync(self._run_deferred_writes(timeout))
+            self._raise_repeated_failure()
             for handler in list(self._sync_handlers):
                 handler()
 
@@ -618,17 +619,37 @@ class Client:
             self._check_push_outside_batch(self, pushes)
         if window is None and step is None and not is_assignment and not self._is_auxiliary:
             _refuse_push_in_repeated_batch()
-        if window is not None and not window.admit_push(pushes, convert_step(step), timeout, is_write, receipt):
-            if self.ranks_per_session > 1 and not is_write:  # The other ranks may have parts that are not applied.
-                self._run_push(
-                    receipt, lambda: self._native.push([], convert_step(step), convert_timeout(timeout), receipt)
-                )
-            elif not (is_write or is_assignment or is_async or self.max_pending_steps):  # Those raise in a later call.
-                window.check_skipped_gradients(pushes)
-            return None
+        if window is not None:
+            self._raise_repeated_failure()
+            if admission := window.admit_push(pushes, convert_step(step), timeout, is_write, receipt):
+                self._skip_push(admission, step, timeout, receipt, is_write=is_write, is_async=is_async)
+                return None
         if not is_write:
             self._interrupted_edits.clear()
         return receipt
+
+    def _skip_push(
+        self,
+        admission: _native.PushAdmission,
+        step: int | None,
+        timeout: float | None,
+        receipt: _native.PushReceipt,
+        *,
+        is_write: bool,
+        is_async: bool,
+    ) -> None:
+        """Gives a push of a repeated batch the outcome that it had in the earlier run."""
+        if self.ranks_per_session > 1 and not is_write:  # The other ranks may have parts that are not applied.
+            run_push(receipt, lambda: self._native.push([], convert_step(step), convert_timeout(timeout), receipt))
+        if is_async and admission.is_submitted:
+            self._repeated_failure = admission
+        else:
+            admission.raise_failure()
+
+    def _raise_repeated_failure(self) -> None:
+        if (admission := self._repeated_failure) is not None:
+            self._repeated_failure = None
+            admission.raise_failure()
 
     def _check_push_after_queue(self, pushes: list["_native.Push"]) -> None:
         if pushes:
@@ -642,27 +663,15 @@ class Client:
     def _mark_repeating_thread(self) -> None:
         _repeating_thread.get_client, _repeating_thread.pid = weakref.ref(self), os.getpid()
 
-    def _run_push(self, receipt: _native.PushReceipt, send: Callable[[], Value]) -> Value:
-        """Sends a push that `_admit_push` has admitted."""
-        try:
-            return run_push(receipt, send)
-        except (ConflictError, InvalidArgumentError) as error:
-            if (window := self._get_push_window()) and isinstance(error, ConflictError):
-                window.release_refused_push()
-            elif window:
-                window.mark_invalid_push()
-            raise
-
     def _send_write(self, *parts: "_native.Push", has_job_step: bool) -> None:
         """Sends one atomic write to tensors of chainps.torch. Returns when all workers see it."""
         if not has_job_step:
             self._assign_without_step(list(parts))
         elif receipt := self._admit_push(pushes := list(parts), None, None, is_write=True):
-            if self.ranks_per_session > 1 and (window := self._get_push_window()) is not None:
-                # A step would wait for the other ranks, but rank 0 may write for all of them.
-                window.recorder.send_without_step(lambda: self._assign_without_step(pushes))
+            if self.ranks_per_session > 1:  # A step would wait for the other ranks, but rank 0 may write for all.
+                self._native.assign_without_step(pushes, convert_timeout(None), receipt)
             else:
-                self._run_push(receipt, lambda: self._native.assign(pushes, None, convert_timeout(None), receipt))
+                run_push(receipt, lambda: self._native.assign(pushes, None, convert_timeout(None), receipt))
         self._native.flush(convert_timeout(None))
 
     def _assign_without_step(self, pushes: list["_native.Push"]) -> None:
@@ -671,12 +680,27 @@ class Client:
         self._native.assign_without_step(pushes, convert_timeout(None))
 
 
+class _SkippedPushFuture(Future[None]):
+    """Completes at once, and fails if the push has failed in the earlier run of its batch."""
+
+    def __init__(self, client: Client) -> None:
+        super().__init__(client._native.pull_async([]), None, client)
+        self._owner, self._failure = client, client._repeated_failure
+
+    def result(self, timeout: float | None = None) -> None:
+        super().result(timeout)
+        if self._failure is not None:
+            if self._owner._repeated_failure is self._failure:
+                self._owner._repeated_failure = None
+            self._failure.raise_failure()
+
+
 def _refuse_push_beside_open_batch(window: PushWindow | None) -> None:
     """The `for` loop that took the batch of `window` has ended, but its iterator is open. It may have returned it.
 
     A loop that has pushed for an earlier batch is the training loop, and has ended with `break`.
     """
-    if window is not None and window.offset == 0 and not window.recorder.has_pushes():
+    if window is not None and window.offset == 0 and not window.recorder.history.has_pushes():
         raise UnsupportedOperationError(
             f"a for loop has ended with a batch of {window.job_name!r} that has no push yet, so this push may belong "
             "to it; take such batches with next(), or call close() on the iterator after the loop"

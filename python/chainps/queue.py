@@ -383,7 +383,7 @@ def _open_window(
         offsets,
         offsets,
         check_push,
-        False,
+        cursor.has_applied_load(),
     )
     client._push_window = client._unfinished_window = window
     if window.applied_offset > 0:

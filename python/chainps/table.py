@@ -16,6 +16,7 @@ from chainps._arguments import (
     convert_timeout,
     convert_values,
 )
+from chainps._interrupts import run_push
 from chainps.errors import ArgumentTypeError, InvalidArgumentError, UnsupportedOperationError
 from chainps.future import Future
 from chainps.optimizers import Optimizer, describe_optimizer, shorten_float
@@ -139,9 +140,7 @@ class Table:
         self.client._finish_setups(self.name)
         if receipt := self.client._admit_push(pushes := [push], step, timeout):
             assign_state = self.client._native.assign_optimizer_state
-            self.client._run_push(
-                receipt, lambda: assign_state(pushes, convert_step(step), convert_timeout(timeout), receipt)
-            )
+            run_push(receipt, lambda: assign_state(pushes, convert_step(step), convert_timeout(timeout), receipt))
 
     def _select_rows(self, ids: Ids) -> tuple[NDArray[np.uint64], tuple[int, ...]]:
         """Returns the converted ids and the shape of their values."""

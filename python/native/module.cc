@@ -12,6 +12,7 @@
 #include <cstdlib>
 #include <variant>
 
+#include "batch_pushes.h"
 #include "chainps/client.h"
 #include "client/arguments.h"
 #include "client/client_core.h"
@@ -50,27 +51,6 @@ class OwningFuture : public Future {
 
  private:
   Pulls pulls_;
-};
-
-/// Receives the future of a push as soon as that is submitted, whatever the call then returns or throws.
-class PushReceipt {
- public:
-  PushOptions make_options(std::optional<uint64_t> step, Timeout timeout) {
-    return {step, timeout, [this](const Future& future) { future_ = future; }};
-  }
-  [[nodiscard]] std::optional<uint64_t> get_step() const {
-    return future_ ? std::optional(future_->get_step()) : std::nullopt;
-  }
-  [[nodiscard]] bool is_pending() const { return future_ && !future_->is_ready(); }
-  /// Returns the step of the push, unless it was not submitted.
-  std::optional<uint64_t> mark_interrupted() const {
-    if (!future_) return std::nullopt;
-    future_->mark_interrupted();
-    return future_->get_step();
-  }
-
- private:
-  std::optional<Future> future_;
 };
 
 /// In C++, empty ids select a whole tensor. In Python that takes None, which comes with values.
@@ -147,31 +127,34 @@ std::vector<TablePush> convert_pushes(const Pushes& pushes) {
 
 template <auto kMethod>
 void call_push(Client& client, const Pushes& pushes, std::optional<uint64_t> step, Timeout timeout,
-               PushReceipt& receipt) {
+               PushAttempt& receipt) {
   const std::vector<TablePush> arguments = convert_pushes(pushes);
   const GilRelease release;
-  (client.*kMethod)(arguments, receipt.make_options(step, timeout));
+  receipt.run_push({step, timeout}, [&](const PushOptions& options) { (client.*kMethod)(arguments, options); });
 }
 
-void call_assign_without_step(Client& client, const Pushes& pushes, Timeout timeout) {
+void call_assign_without_step(Client& client, const Pushes& pushes, Timeout timeout, PushAttempt* receipt) {
   const std::vector<TablePush> arguments = convert_pushes(pushes);
   const GilRelease release;
-  client.assign_without_step(arguments, timeout);
+  const auto write = [&] { client.assign_without_step(arguments, timeout); };
+  receipt != nullptr ? receipt->run_write_without_step(write) : write();
 }
 
 std::unique_ptr<OwningFuture> call_push_async(Client& client, const Pushes& pushes, std::optional<uint64_t> step,
-                                              PushReceipt& receipt) {
+                                              PushAttempt& receipt) {
   const std::vector<TablePush> arguments = convert_pushes(pushes);
   const GilRelease release;
-  return std::make_unique<OwningFuture>(client.push_async(arguments, receipt.make_options(step, {})));
+  return std::make_unique<OwningFuture>(
+      receipt.run_push({step}, [&](const PushOptions& options) { return client.push_async(arguments, options); }));
 }
 
 void call_push_pull(Client& client, const Pushes& pushes, Pulls pulls, std::optional<uint64_t> step, Timeout timeout,
-                    PushReceipt& receipt) {
+                    PushAttempt& receipt) {
   const std::vector<TablePush> push_arguments = convert_pushes(pushes);
   const std::vector<TablePull> pull_arguments = convert_pulls(pulls);
   const GilRelease release;
-  client.push_pull(push_arguments, pull_arguments, receipt.make_options(step, timeout));
+  receipt.run_push({step, timeout},
+                   [&](const PushOptions& options) { client.push_pull(push_arguments, pull_arguments, options); });
 }
 
 Array<uint64_t> call_list_ids(Client& client, const Table& table, Timeout timeout) {
@@ -353,6 +336,7 @@ void bind_tables(py::module_& module) {
   py::enum_<WriteKind>(module, "WriteKind")
       .value("ASSIGN", WriteKind::kAssign)
       .value("ASSIGN_STATE", WriteKind::kAssignState)
+      .value("CLAMP", WriteKind::kClamp)
       .value("DELETE", WriteKind::kDelete)
       .value("REPLACE", WriteKind::kReplace)
       .value("REPLACE_STATE", WriteKind::kReplaceState)
@@ -365,11 +349,6 @@ void bind_client(py::module_& module) {
       .def("get_step", &Future::get_step)
       .def("wait", &Future::wait, WithoutGil())
       .def("mark_interrupted", &Future::mark_interrupted);
-  py::class_<PushReceipt>(module, "PushReceipt")
-      .def(py::init())
-      .def("get_step", &PushReceipt::get_step)
-      .def("is_pending", &PushReceipt::is_pending)
-      .def("mark_interrupted", &PushReceipt::mark_interrupted);
   py::class_<WorkerProgress>(module, "WorkerProgress")
       .def_readonly("worker_hash", &WorkerProgress::worker_hash)
       .def_readonly("last_step", &WorkerProgress::last_step);
@@ -393,7 +372,8 @@ void bind_client(py::module_& module) {
       .def("push", &call_push<&Client::push>)
       .def("assign", &call_push<&Client::assign>)
       .def("assign_optimizer_state", &call_push<&Client::assign_optimizer_state>)
-      .def("assign_without_step", &call_assign_without_step)
+      .def("assign_without_step", &call_assign_without_step, py::arg("pushes"), py::arg("timeout"),
+           py::arg("receipt") = nullptr)
       .def("push_async", &call_push_async)
       .def("push_pull", &call_push_pull)
       .def("flush", &Client::flush, WithoutGil())
@@ -423,6 +403,7 @@ PYBIND11_MODULE(_native, module) {
   module.def("sum_rows_by_index", &chainps::sum_rows_by_index);
   chainps::bind_errors(module);
   chainps::bind_tables(module);
+  chainps::bind_batch_pushes(module);
   chainps::bind_client(module);
   chainps::bind_shard_queue(module);
   chainps::bind_snapshot(module);

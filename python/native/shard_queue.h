@@ -5,6 +5,7 @@
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 
+#include "batch_pushes.h"
 #include "chainps/shard_queue.h"
 #include "client/blocking_calls.h"
 #include "gil.h"
@@ -50,12 +51,18 @@ inline void bind_shard_queue(pybind11::module_& module) {
       .def("get_name", [](const ShardLease& lease) { return py::bytes(lease.get_name()); })
       .def("get_start_index", &ShardLease::get_start_index)
       .def("get_applied_offset", &ShardLease::get_applied_offset)
+      .def("has_applied_load", &ShardLease::has_applied_load)
       .def("begin_batch", &ShardLease::begin_batch, WithoutGil())
       .def("complete", &ShardLease::complete, WithoutGil())
       .def("abandon", &ShardLease::abandon, WithoutGil())
-      .def("release", &ShardLease::release, WithoutGil())
-      .def("make_position_part", [](ShardLease& lease, uint64_t batch_index, uint64_t offset) {
-        const TablePush part = lease.make_position_part(batch_index, offset);
+      .def("release", &ShardLease::release_in_finalizer, WithoutGil())
+      .def("list_earlier_failures",
+           [](const ShardLease& lease, uint64_t batch_index) {
+             return make_failure_tuples(lease.list_earlier_failures(batch_index));
+           })
+      .def("make_position_part", [](ShardLease& lease, uint64_t batch_index, uint64_t offset,
+                                    const FailureTuples& failures, bool is_load) {
+        const TablePush part = lease.make_position_part(batch_index, offset, convert_failure_tuples(failures), is_load);
         return py::make_tuple(part.table, py::array_t<uint64_t>(std::ssize(part.ids), part.ids.data()),
                               py::array_t<float>(std::ssize(part.values), part.values.data()),
                               GuardedAssignment{part.guard});

@@ -41,7 +41,7 @@ std::span<const uint64_t> select_ids(const TableHandle& table, SectionKind kind,
   const bool is_tensor = !spec.tensor_shape.empty();
   if (is_tensor && kind == SectionKind::kDelete)
     throw_error(kInvalid, "{:?} is a dense tensor, which has no rows to delete", spec.name);
-  const bool needs_ids = is_optimizer_state(kind) || is_conditional(kind) || kind == SectionKind::kTransform;
+  const bool needs_ids = is_optimizer_state(kind) || is_conditional(kind) || is_transform(kind);
   if (is_tensor && ids.empty() && !needs_ids) {
     if (element_count == count_elements(spec.tensor_shape)) return get_block_ids(table);
     throw_error(kInvalid, "tensor {:?}: {} has {} elements, expected {}", spec.name, parameter, element_count,
@@ -71,6 +71,7 @@ SectionKind select_section_kind(WriteKind kind, SectionKind default_kind) {
   if (kind == WriteKind::kDefault) return default_kind;
   if (kind == WriteKind::kAssignState) return SectionKind::kAssignState;
   if (kind == WriteKind::kDelete) return SectionKind::kDelete;
+  if (kind == WriteKind::kClamp) return SectionKind::kClamp;
   if (kind == WriteKind::kReplace) return SectionKind::kReplace;
   if (kind == WriteKind::kReplaceState) return SectionKind::kReplaceState;
   return kind == WriteKind::kAssign ? SectionKind::kAssign : SectionKind::kTransform;

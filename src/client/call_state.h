@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -20,6 +21,7 @@ struct CallState {
   std::optional<uint64_t> fingerprint;  // Of a push's arguments. Unknown for the push of an earlier process.
   size_t byte_count = 0;                // Counts against ClientOptions::max_pending_bytes.
   bool is_flush = false;
+  bool has_default_step = false;
   std::shared_ptr<PushGuard> guard;
   ScaledParts scaled_parts;             // The I/O thread takes them.
   std::shared_ptr<CallState> original;  // For the repeat of a push that has a completion of its own.
@@ -35,11 +37,16 @@ struct CallState {
   Status status;
   bool is_ready = false;
 
+  // Written by the I/O thread before it completes the call.
+  uint64_t common_step = 0;  // Of all ranks of a shared session. It may exceed a default `step`.
+
   // Used only by the I/O thread.
   CallId id{};
   std::vector<Completion> completions;
 
   [[nodiscard]] bool is_push() const { return step != 0; }
+  /// For a push that has completed.
+  [[nodiscard]] uint64_t get_final_step() const { return std::max(step, common_step); }
 };
 
 }  // namespace chainps

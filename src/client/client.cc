@@ -172,6 +172,7 @@ std::pair<Call, Call> start_push_pull(ClientCore& core, const std::vector<TableP
   if (push.shared_rows) {
     SharedRowsCommand pull_rows =
         make_shared_pull(*core.get_segments(), make_pull_parts(core.get_cluster_id(), pulls, SectionKind::kRead));
+    pull_rows.is_blocking = is_blocking;
     push.call->byte_count += count_command_bytes(pull_rows);
     submission.command = SharedPushPullCommand{*std::move(push.shared_rows), pull, std::move(pull_rows)};
   } else {

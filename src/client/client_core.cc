@@ -76,7 +76,7 @@ void ClientCore::open_session(const Call& call, const SessionOptions& options) {
       cluster_id_ = session_->get_cluster_id();
       worker_ = session_->get_worker();
       range_index_ = session_->get_range_index();
-      steps_ = StepTracker(session_->get_last_step(), /*is_shared=*/segments_ != nullptr);
+      steps_ = StepTracker(session_->get_last_step());
       is_open_ = true;
     }
     complete_call(call, status);
@@ -130,6 +130,11 @@ ClientCounters ClientCore::get_counters() const {
 bool ClientCore::is_ready(const Call& call) const {
   const Lock lock = lock_state();
   return call->is_ready;
+}
+
+StatusCode ClientCore::get_failure_code(const Call& push) const {
+  const Lock lock = lock_state();
+  return get_original(push)->is_aborted ? get_original(push)->status.code : StatusCode::kOk;
 }
 
 Deadline ClientCore::make_deadline(Timeout timeout) const {
@@ -359,7 +364,7 @@ void ClientCore::complete_call(const Call& call, const Status& status) {
   Lock lock(mutex_);
   call->status = status.is_ok() && call->is_flush ? steps_.take_unreported_failures(call.get()) : status;
   pending_bytes_ -= call->byte_count;
-  if (call->is_push()) steps_.complete_push(call, session_->get_last_step() >= call->step);
+  if (call->is_push()) steps_.complete_push(call, session_->get_last_step() >= call->get_final_step());
   if (call->is_aborted && options_.max_pending_steps > 0 && step_failure_.is_ok()) {
     step_failure_ = make_status(status.code,
                                 "the push with step {} failed, so with max_pending_steps no later one is applied; "

@@ -48,6 +48,7 @@ class ClientCore : public std::enable_shared_from_this<ClientCore> {
   [[nodiscard]] uint64_t get_last_step() const;
   [[nodiscard]] ClientCounters get_counters() const;
   [[nodiscard]] bool is_ready(const Call& call) const;
+  [[nodiscard]] StatusCode get_failure_code(const Call& push) const;
 
   void set_min_default_step(uint64_t step);
   void forget_timed_out_pushes();

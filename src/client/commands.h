@@ -49,6 +49,7 @@ struct SharedRowsCommand {
   std::shared_ptr<const SegmentPool::Lease> lease;
   std::vector<std::pair<std::span<const float>, PullPart>> outputs;  // Of a pull, each after its source.
   std::shared_ptr<CallState> repeated_push;                          // As for PullAfterPushCommand.
+  bool is_blocking = false;                                          // See RankRequest.
 };
 
 struct SharedPushPullCommand {

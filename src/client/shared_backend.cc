@@ -68,8 +68,9 @@ struct RankRequestStarter {
   }
 
   void start_rows(const std::shared_ptr<CallState>& rows_call, SharedRowsCommand command) const {
-    const auto handle_response = [outputs = std::move(command.outputs), push = command.repeated_push,
+    const auto handle_response = [outputs = std::move(command.outputs), push = command.repeated_push, rows_call,
                                   completion = make_completion(rows_call)](const RankResponse& response) {
+      rows_call->common_step = response.step;
       if (response.status.is_ok()) {
         for (const auto& [source, part] : outputs) {
           std::copy_n(source.begin(), part.output.size(), part.output.begin());
@@ -78,7 +79,11 @@ struct RankRequestStarter {
       }
       completion(response.status.is_ok() && push ? push->status : response.status);
     };
-    RankRequest request{.operation = command.operation, .step = rows_call->step, .parts = std::move(command.parts)};
+    RankRequest request{.operation = command.operation,
+                        .step = rows_call->step,
+                        .has_default_step = rows_call->has_default_step,
+                        .is_blocking = command.is_blocking,
+                        .parts = std::move(command.parts)};
     rows_call->id = session.start_call(std::move(request), std::move(command.lease), handle_response);
   }
 

@@ -26,13 +26,12 @@ Status describe_failures(const std::vector<StepTracker::Push>& pushes) {
 
 }  // namespace
 
-StepTracker::StepTracker(uint64_t last_step, bool is_shared)
-    : is_shared_(is_shared),
-      highest_submitted_step_(last_step),
+StepTracker::StepTracker(uint64_t last_step)
+    : highest_submitted_step_(last_step),
       last_push_(std::make_shared<CallState>(CallState{.step = last_step, .report_count = 1, .is_ready = true})) {}
 
 uint64_t StepTracker::get_highest_step() const {
-  return pending_pushes_.empty() ? get_last_step() : pending_pushes_.rbegin()->first;
+  return pending_pushes_.empty() ? get_last_step() : std::max(get_last_step(), pending_pushes_.rbegin()->first);
 }
 
 StepTracker::Push StepTracker::find_pending_push(size_t later_push_count) const {
@@ -64,6 +63,7 @@ StepTracker::Push StepTracker::submit_push(const Push& push, std::optional<uint6
                 timed_out_pushes_.begin()->first);
   }
   push->step = step.value_or(select_default_step(*push));
+  push->has_default_step = !step;
   if (push->step == 0) throw_error(StatusCode::kInvalidArgument, "step must be from 1 to {}, got 0", UINT64_MAX);
   const Push failed_original = find_unreported_failure(*push);
   if (is_unused_step(push->step)) {
@@ -101,6 +101,8 @@ void StepTracker::refuse_push(const Push& push, std::optional<uint64_t> step) {
 
 void StepTracker::complete_push(const Push& push, bool is_committed) {
   pending_pushes_.erase(push->step);
+  if (push->common_step > push->step)
+    highest_submitted_step_ = std::max(highest_submitted_step_, push->common_step + pending_pushes_.size());
   push->is_aborted = !is_committed;
   if (is_committed) last_push_ = push;
   if (push->status.is_ok()) return;
@@ -112,10 +114,8 @@ void StepTracker::end_wait(const Push& push, bool has_outcome) {
   --push->waiter_count;
   if (!has_outcome) return mark_timed_out(push);
   mark_reported(push);
-  // Invariant: the ranks of a shared session select equal default steps. The rank whose values were invalid pushes
-  // others next, so a rank that repeats its own must not reuse the step.
-  if (is_shared_ && push->status.code == StatusCode::kInvalidArgument) return;
-  if (push->is_aborted && push->step == highest_submitted_step_ && is_unused_step(push->step)) awaited_failure_ = push;
+  const uint64_t step = push->get_final_step();
+  if (push->is_aborted && step == highest_submitted_step_ && is_unused_step(step)) awaited_failure_ = push;
 }
 
 void StepTracker::mark_reported(const Push& push) {
@@ -166,7 +166,7 @@ StepTracker::Push StepTracker::find_push(uint64_t step) const {
   for (const auto* pushes : {&pending_pushes_, &timed_out_pushes_}) {
     if (const auto position = pushes->find(step); position != pushes->end()) return position->second;
   }
-  return step == get_last_step() ? last_push_ : nullptr;
+  return step == get_last_step() || step == last_push_->step ? last_push_ : nullptr;
 }
 
 StepTracker::Push StepTracker::find_unreported_failure(const CallState& repeat) const {

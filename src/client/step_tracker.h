@@ -12,6 +12,7 @@ namespace chainps {
 ///
 /// Invariants, without which a caller would resend a gradient that was applied, or not resend one that was not:
 /// - The default step depends only on the caller's earlier calls, and never on when their outcomes arrive.
+/// - A rank of a shared session adopts the common step of each push, so all ranks count alike.
 /// - Every push takes a step, whoever refuses its values, so a caller can count its batches by steps.
 /// - A step whose push has timed out is not reused until the caller has received that push's outcome.
 /// - Every failure is reported, unless the caller has submitted the same push again. A flush reports only those that
@@ -20,10 +21,10 @@ class StepTracker {
  public:
   using Push = std::shared_ptr<CallState>;
 
-  /// `last_step` is that of the worker's earlier processes. `is_shared` is true for a rank of a shared session.
-  explicit StepTracker(uint64_t last_step = 0, bool is_shared = false);
+  /// `last_step` is that of the worker's earlier processes.
+  explicit StepTracker(uint64_t last_step = 0);
 
-  [[nodiscard]] uint64_t get_last_step() const { return last_push_->step; }
+  [[nodiscard]] uint64_t get_last_step() const { return last_push_->get_final_step(); }
   /// The highest step that is pending or acknowledged.
   [[nodiscard]] uint64_t get_highest_step() const;
   /// Returns the pending push that `later_push_count` others follow, or null.
@@ -66,7 +67,6 @@ class StepTracker {
   void mark_timed_out(const Push& push);
   void add_unreported_failure(const Push& push);
 
-  bool is_shared_;
   uint64_t min_default_step_ = 0;
   uint64_t highest_submitted_step_;
   Push last_push_;

@@ -77,6 +77,13 @@ HeldLease::HeldLease(std::shared_ptr<QueueStore> store, const ShardRecord& shard
       is_takeover_(is_takeover),
       last_position_(shard.position) {
   last_position_.unix_time_ms = shard.lease.unix_time_ms;
+  if (shard.index == kCatalogIndex || shard.position.get_progress() == Position{}.get_progress()) return;
+  const auto [load, failures] = store_->read_batch_records(shard.index);
+  load_end_index_ = load.end_index;
+  if (load_end_index_ > 0 || !failures.empty()) batch_record_count_ = 1 + failures.size();
+  for (const auto& [batch_index, pushes] : failures) {
+    if (batch_index == shard.position.batch_index) earlier_failures_.push_back(pushes);
+  }
 }
 
 bool HeldLease::has_ended() const { return is_released_ || guard_->is_violated; }
@@ -93,13 +100,20 @@ bool HeldLease::record_takeover() {
   return !has_ended();
 }
 
-TablePush HeldLease::make_position_part(uint64_t batch_index, uint64_t offset) {
-  // The retry of a push must have the same bytes.
-  if (last_position_.get_progress() != std::pair(batch_index, offset)) {
-    last_position_ = {batch_index, offset, get_unix_time_ms(), 0, last_position_.error_size};
-  }
-  position_write_.emplace(store_->begin_write()).assign_record(shard_.index, last_position_);
-  return position_write_->make_parts(guard_).front();
+QueueWrite HeldLease::make_position_write(uint64_t batch_index, uint64_t offset,
+                                          const std::vector<FailedPushes>& failures, bool is_load) {
+  last_position_ = {batch_index, offset, get_unix_time_ms(), 0, last_position_.error_size};
+  if (is_load || !failures.empty()) batch_record_count_ = std::max(batch_record_count_, 1 + failures.size());
+  QueueWrite write = store_->begin_write();
+  write.assign_record(shard_.index, last_position_);
+  if (is_load) write.assign_record(get_load_id(shard_.index), LoadRecord{batch_index + 1});
+  for (size_t index = 0; index < failures.size(); ++index)
+    write.assign_record(get_failure_id(shard_.index, index), FailureRecord{batch_index, failures[index]});
+  return write;
+}
+
+TablePush HeldLease::make_part(const QueueWrite& position_write) const {
+  return position_write.make_parts(guard_).front();
 }
 
 bool HeldLease::send_write(const QueueWrite& write) {
@@ -119,7 +133,7 @@ bool HeldLease::finish(ShardOutcome outcome) {
   if (has_ended()) return false;
   store_->get_client().flush();  // A push that has failed unnoticed must keep the shard unfinished.
   QueueWrite write = store_->begin_write();
-  write.finish_shard({shard_.index, shard_.lease, last_position_}, outcome);
+  write.finish_shard({shard_.index, shard_.lease, last_position_}, outcome, batch_record_count_);
   // After a timeout the write may still be applied, and no other may follow it.
   is_released_ = true;
   const bool is_applied = send_write(write);

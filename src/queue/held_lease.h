@@ -39,8 +39,14 @@ class HeldLease {
 
   /// Counts a takeover as a failed attempt of the former holder. Returns false if that has ended the lease.
   bool record_takeover();
-  /// Returns the part of a push that stores its position. It is valid until the next call.
-  TablePush make_position_part(uint64_t batch_index, uint64_t offset);
+  /// Of the batch at which the lease began.
+  [[nodiscard]] const std::vector<FailedPushes>& get_earlier_failures() const { return earlier_failures_; }
+  [[nodiscard]] uint64_t get_load_end_index() const { return load_end_index_; }
+  /// Returns the write with which a push stores its position.
+  QueueWrite make_position_write(uint64_t batch_index, uint64_t offset, const std::vector<FailedPushes>& failures,
+                                 bool is_load = false);
+  /// The result refers to `position_write`.
+  [[nodiscard]] TablePush make_part(const QueueWrite& position_write) const;
   /// Returns whether `write` was applied.
   bool send_write(const QueueWrite& write);
   /// Declares that the batches before `batch_index` are trained. Stores that if a renewal is due.
@@ -71,7 +77,9 @@ class HeldLease {
   bool is_released_ = false;
   uint64_t finished_batch_count_ = 0;
   Position last_position_;  // Of the last write, which may be pending or have failed.
-  std::optional<QueueWrite> position_write_;
+  std::vector<FailedPushes> earlier_failures_;
+  uint64_t load_end_index_ = 0;    // See LoadRecord.
+  size_t batch_record_count_ = 0;  // That may be stored.
 };
 
 }  // namespace chainps

@@ -1,6 +1,7 @@
 #include "queue/queue_store.h"
 
 #include <cstring>
+#include <numeric>
 #include <set>
 
 #include "base/check.h"
@@ -169,9 +170,11 @@ void QueueWrite::assign_name(uint64_t index, std::string_view name) {
 
 void QueueWrite::assign_error(uint64_t index, std::string_view error) { assign_text(get_error_id(index), error); }
 
-void QueueWrite::finish_shard(const ShardRecord& shard, ShardOutcome outcome) {
+void QueueWrite::finish_shard(const ShardRecord& shard, ShardOutcome outcome, size_t batch_record_count) {
   delete_row(tables_.leases, shard.index);
   delete_row(tables_.positions, shard.index);
+  for (size_t index = 0; index < batch_record_count; ++index)
+    delete_row(tables_.positions, get_load_id(shard.index) + index);
   std::vector<uint64_t> text_ids;
   append_text_ids(get_error_id(shard.index), shard.position.error_size > 0 ? kMaxShardErrorBytes : 0, text_ids);
   for (const uint64_t id : text_ids) delete_row(tables_.texts, id);
@@ -301,6 +304,20 @@ ShardRecord QueueStore::read_shard(uint64_t index, std::string* name, Timeout ti
   client_.pull({leases.make_pull(), positions.make_pull(), texts.make_pull()}, timeout);
   if (name != nullptr) *name = texts.take_text(name->size());
   return {index, leases.take_record<Lease>(), positions.take_record<Position>()};
+}
+
+BatchRecords QueueStore::read_batch_records(uint64_t index) const {
+  std::vector<uint64_t> ids(1 + kMaxFailedPushesCount);
+  std::iota(ids.begin(), ids.end(), get_load_id(index));
+  RecordRead read(tables_.positions, std::move(ids));
+  client_.pull({read.make_pull()});
+  BatchRecords records{read.take_record<LoadRecord>()};
+  while (records.failures.size() < kMaxFailedPushesCount) {
+    const auto record = read.take_record<FailureRecord>();
+    if (record.pushes.code == StatusCode::kOk) break;
+    records.failures.push_back(record);
+  }
+  return records;
 }
 
 std::vector<ShardProgress> QueueStore::describe_shards(const std::vector<ShardRecord>& shards) const {

@@ -37,6 +37,11 @@ struct ShardRecord {
   Position position;
 };
 
+struct BatchRecords {
+  LoadRecord load;
+  std::vector<FailureRecord> failures;  // Also of the shard's earlier batches.
+};
+
 struct QueueHeader {
   Extent extent;
   uint64_t claim_index = 0;
@@ -49,7 +54,7 @@ class QueueWrite {
  public:
   explicit QueueWrite(const QueueTables& tables) : tables_(tables) {}
 
-  /// For a Position, Extent or Hint.
+  /// For a Position, FailureRecord, LoadRecord, Extent or Hint.
   template <class Record>
   QueueWrite& assign_record(uint64_t id, const Record& record) {
     append_record(record, tables_.positions.get_spec().dim, add_row(tables_.positions, WriteKind::kAssign, id));
@@ -67,7 +72,8 @@ class QueueWrite {
   void add_skipped_shard(uint64_t index, std::string_view name);
   void assign_error(uint64_t index, std::string_view error);
   /// Adds `outcome`, so it must be applied only once, and deletes all else but the shard's name and NameEntry.
-  void finish_shard(const ShardRecord& shard, ShardOutcome outcome);
+  /// `batch_record_count` covers the stored BatchRecords, from the LoadRecord on.
+  void finish_shard(const ShardRecord& shard, ShardOutcome outcome, size_t batch_record_count);
 
   /// The result refers to this object.
   [[nodiscard]] std::vector<TablePush> make_parts(const std::shared_ptr<PushGuard>& guard = {}) const;
@@ -112,6 +118,7 @@ class QueueStore {
   [[nodiscard]] std::vector<ShardRecord> read_shards(const std::vector<uint64_t>& indexes) const;
   /// Also reads the name, if `name` is not null and has the size of that.
   ShardRecord read_shard(uint64_t index, std::string* name = nullptr, Timeout timeout = {}) const;
+  [[nodiscard]] BatchRecords read_batch_records(uint64_t index) const;
   /// Adds the name and last error of each shard. If it has finished meanwhile, they may be zeros.
   [[nodiscard]] std::vector<ShardProgress> describe_shards(const std::vector<ShardRecord>& shards) const;
   /// Also of finished shards. A name that is not stored is empty.

@@ -9,11 +9,13 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "queue/batch_pushes.h"
 
 // The stored format of a shard queue. Shards have consecutive indexes, and a queue has five tables:
 //
 //   leases     A Lease for each unfinished shard, and for the catalog. The Settings.
 //   positions  A Position for each unfinished shard that was begun, and for the catalog. The Extent and two Hints.
+//              A shard's FailureRecords and LoadRecord, which release 0.4.0 ignores.
 //   texts      The name of each shard, and the last error of each unfinished one. Release 0.4.0 deleted the name
 //              of a finished shard.
 //   names      A NameEntry for each shard, by the hash of its name.
@@ -69,6 +71,22 @@ struct Position {
 
   [[nodiscard]] std::pair<uint64_t, uint64_t> get_progress() const { return {batch_index, offset}; }
 };
+
+/// Written with a Position, and valid while that has this `batch_index`.
+struct FailureRecord {
+  uint64_t batch_index = 0;
+  FailedPushes pushes;
+};
+
+/// Written with the Position of a load of a PyTorch state, which a repeated batch tells from a new one by this.
+struct LoadRecord {
+  uint64_t end_index = 0;  // The batches from this one on have loaded no state.
+};
+
+inline uint64_t get_load_id(uint64_t shard_index) {
+  return (uint64_t{1} << 62U) + shard_index * (1 + kMaxFailedPushesCount);
+}
+inline uint64_t get_failure_id(uint64_t shard_index, size_t index) { return get_load_id(shard_index) + 1 + index; }
 
 /// The shards that workers may take.
 struct Extent {

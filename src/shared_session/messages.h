@@ -40,7 +40,7 @@ enum class RankOperation : uint8_t {
   kSync,
   kClose,
   // It starts these at once.
-  kPull,       // May wait briefly for the other ranks' pulls.
+  kPull,       // May wait briefly for the other ranks' pulls, or for its rank's earlier push_pull.
   kFusedPull,  // Belongs to the rank's next request, which is a kPush.
   kTables,
   kCountRows,
@@ -63,6 +63,8 @@ struct RankRequest {
   uint64_t id = 0;
   RankOperation operation{};
   uint64_t step = 0;
+  bool has_default_step = false;
+  bool is_blocking = false;  // Of the pull of a push_pull: the pulls that begin meanwhile are those of other threads.
   // For pulls and pushes. Invariant: only the host uses the segment until it has sent the response.
   std::vector<SharedPart> parts;  // Consecutive in the segment.
   uint32_t slot_index = 0;
@@ -95,6 +97,7 @@ struct RankResponse {
   std::vector<WorkerStepRecord> steps;
   Nonce nonce;
   Proof proof;
+  uint64_t step = 0;  // That the host has given to a push.
 
   static constexpr std::array kEarlierFieldCounts = {9, 9, 9, 9};
 };

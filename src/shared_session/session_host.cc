@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "base/check.h"
 #include "base/log.h"
 #include "session/listing_calls.h"
@@ -23,13 +25,25 @@ bool is_training_pull(const RankRequest& request) {
          request.parts.front().kind == SectionKind::kRead;
 }
 
-void check_equal_steps(const RankCalls& pushes) {
+// A rank that repeats the data of a failed push keeps its default step. The step is a retry only if all ranks do that.
+uint64_t select_common_step(const RankCalls& pushes) {
+  const bool has_defaults =
+      std::ranges::all_of(pushes, [](const auto& push) { return push->request.has_default_step; });
+  uint64_t step = pushes.front()->request.step;
   for (const auto& push : pushes) {
-    if (push->request.step == pushes.front()->request.step) continue;
-    throw_error(StatusCode::kConflict,
-                "step must be equal on all ranks of a shared session, got {} on local_rank 0 and {} on local_rank {}",
-                pushes.front()->request.step, push->request.step, push->rank);
+    if (!has_defaults && push->request.step != step) {
+      throw_error(StatusCode::kConflict,
+                  "step must be equal on all ranks of a shared session, got {} on local_rank 0 and {} on local_rank {}",
+                  step, push->request.step, push->rank);
+    }
+    step = std::max(step, push->request.step);
   }
+  return step;
+}
+
+bool has_common_table(const RankRequest& first, const RankRequest& second) {
+  const auto get_id = [](const SharedPart& part) { return part.table.id; };
+  return std::ranges::find_first_of(first.parts, second.parts, {}, get_id, get_id) != first.parts.end();
 }
 
 }  // namespace
@@ -99,11 +113,27 @@ void SessionHost::handle_request(uint32_t rank_index, std::span<const std::byte>
     rank.ordered_calls.push_back(call);
     start_ordered_calls();
   } else if (is_training_pull(call->request)) {
-    waiting_pulls_.emplace(pull_schedule_.record_pull(rank_index), call);
+    const PullSchedule::Position position = pull_schedule_.record_pull(rank_index);
+    if (has_earlier_ordered_pull(rank, call->request)) {
+      rank.ordered_calls.push_back(call);
+    } else {
+      waiting_pulls_.emplace(position, call);
+    }
   } else {
     start_single_call(call);
   }
   start_ready_pulls();
+}
+
+// Invariant: a pull reaches the session after its rank's earlier pulls of the same tables, which may wait for a step.
+bool SessionHost::has_earlier_ordered_pull(const Rank& rank, const RankRequest& pull) {
+  const auto precedes_pull = [&pull](const Call& call) {
+    const RankRequest& request = call->request;
+    return request.operation != RankOperation::kPush && request.operation != RankOperation::kPushWithoutStep &&
+           !request.is_blocking && has_common_table(request, pull);
+  };
+  return std::ranges::any_of(rank.ordered_calls, precedes_pull) ||
+         std::ranges::any_of(rank.fused_pulls | std::views::values, precedes_pull);
 }
 
 void SessionHost::attach_segment(RankCall& call) {
@@ -184,10 +214,9 @@ bool SessionHost::try_start_step() {
 void SessionHost::send_step(const std::shared_ptr<Step>& step, const RankCalls& pulls) {
   CHAINPS_CHECK(step->pushes.size() == ranks_.size());
   throw_if_error(refusal_);
-  check_equal_steps(step->pushes);
+  const uint64_t step_number = step->number = select_common_step(step->pushes);
   add_tables(step->pushes);
   std::vector<Buffer> fragments = build_fragments(step->pushes);
-  const uint64_t step_number = step->pushes.front()->request.step;
   const auto complete_push = [this, step](const Status& status) { finish_step(*step, status); };
   if (pulls.empty())
     return session_.push(std::move(fragments), step_number, complete_push, {}, list_scaled_parts(step->pushes));
@@ -205,6 +234,7 @@ void SessionHost::send_step(const std::shared_ptr<Step>& step, const RankCalls& 
 // A rank needs its outcomes in step order, also that of a step which was refused while earlier ones were in flight.
 void SessionHost::finish_step(Step& step, const Status& status) {
   step.outcome = make_response(status);
+  step.outcome->step = step.number;
   while (!steps_.empty() && steps_.front()->outcome) {
     const std::shared_ptr<Step> first = std::move(steps_.front());
     steps_.pop_front();

@@ -49,11 +49,13 @@ class SessionHost {
 
   struct Step {
     RankCalls pushes;
+    uint64_t number = 0;
     std::optional<RankResponse> outcome;
   };
 
   void begin_session();
   void handle_request(uint32_t rank_index, std::span<const std::byte> message);
+  [[nodiscard]] static bool has_earlier_ordered_pull(const Rank& rank, const RankRequest& pull);
   void attach_segment(RankCall& call);
   void handle_disconnection(uint32_t rank_index, const std::string& cause);
   void start_ordered_calls();

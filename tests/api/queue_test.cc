@@ -1,7 +1,9 @@
+#include <cmath>
 #include <thread>
 
 #include "api/cluster_fixture.h"
 #include "chainps/shard_queue.h"
+#include "queue/batch_pushes.h"
 
 namespace chainps {
 namespace {
@@ -76,6 +78,31 @@ TEST_F(QueueTest, APushAfterATimeoutIsSkippedByTheNextHolder) {
     EXPECT_TRUE(successor->complete());
     EXPECT_THAT(pull_counts(client_), Each(is_retried ? 6 : 3));
   }
+}
+
+TEST_F(QueueTest, TheNextHolderReceivesTheFailuresOfABatch) {
+  queue_.add_shards(make_names(1));
+  const std::vector<float> invalid_gradients(gradients_.size(), NAN);
+  auto lease = queue_.acquire_shard();
+  const auto push_invalid = [&] { lease->push({{table_, ids_, invalid_gradients}}); };
+  for (size_t index = 0; index < kMaxFailedPushesCount; ++index) {
+    for (int attempt = 0; attempt < 2; ++attempt) expect_error(StatusCode::kInvalidArgument, "nan", push_invalid);
+    lease->push(increment_);
+  }
+  expect_error(StatusCode::kInvalidArgument, "nan", push_invalid);
+  expect_error(StatusCode::kConflict, "at most 64", [&] { lease->push(increment_); });
+
+  auto successor = queue_.take_shard("0");
+  for (size_t index = 0; index < kMaxFailedPushesCount; ++index) {
+    for (int attempt = 0; attempt < 2; ++attempt)
+      expect_error(StatusCode::kInvalidArgument, "earlier run", [&] { successor->push(increment_); });
+    successor->push(increment_);
+  }
+  successor->push(increment_);
+  EXPECT_THAT(pull_counts(client_), Each(kMaxFailedPushesCount + 1));
+  const Table positions = client_.get_table("chainps.queue." + std::to_string(queue_.get_id()) + "/positions");
+  EXPECT_TRUE(successor->complete());
+  EXPECT_LE(client_.count_rows(positions), 4U);
 }
 
 TEST_F(QueueTest, ATakeoverFencesOnlyThatShard) {

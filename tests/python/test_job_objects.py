@@ -168,11 +168,48 @@ def test_new_rate_that_only_a_scheduler_has_at_the_start_is_refused(cluster, nam
 
 
 @pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the change may be that of the scheduler's step")
 def test_new_rate_that_precedes_a_scheduler_step_is_kept_or_refused(run_program):
     run_program(step_scheduler, has_crash=True)
     with contextlib.suppress(chainps.ConflictError):
         assert run_program(step_scheduler, setup=lambda _, objects: set_rates(objects, 10))[0] == 33
+
+
+FORECAST_SCHEDULERS = SCHEDULERS | {
+    "exponential": lambda optimizer, _: lr_scheduler.ExponentialLR(optimizer, 0.5),
+    "cosine": lambda optimizer, _: lr_scheduler.CosineAnnealingLR(optimizer, 10),
+    "restarts": lambda optimizer, _: lr_scheduler.CosineAnnealingWarmRestarts(optimizer, 2),
+    "one cycle": lambda optimizer, lr: lr_scheduler.OneCycleLR(optimizer, lr, 10, cycle_momentum=False),
+    "sequential": lambda optimizer, _: lr_scheduler.SequentialLR(
+        optimizer, [lr_scheduler.LinearLR(optimizer), lr_scheduler.ExponentialLR(optimizer, 0.5)], [2]
+    ),
+}
+
+
+@pytest.mark.filterwarnings("ignore:.*scheduler.step")
+@pytest.mark.parametrize("scheduler_name", FORECAST_SCHEDULERS)
+def test_restart_tells_a_repeated_scheduler_step_from_a_new_rate(cluster, name, scheduler_name):
+    def train(job_name, crash_epoch=None, new_rate=None):
+        with open_attempt(cluster, name) as client:
+            optimizer = torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), 1)
+            scheduler = FORECAST_SCHEDULERS[scheduler_name](optimizer, 1)
+            job = resume(client, list_optimizer_objects(optimizer) | {"scheduler": scheduler}, name=job_name)
+            if new_rate is not None:
+                optimizer.param_groups[0]["lr"] = new_rate
+            for epoch in range(job.epoch, 4):
+                scheduler.step()
+                for _ in job.iterate_batches(range(1), epoch=epoch):
+                    client.push({})
+                    crash_if(epoch == crash_epoch)
+            return optimizer.param_groups[0]["lr"]
+
+    for first_rate in (None, 7):  # A program may set a rate in every run.
+        job_name = f"{name} {first_rate}"
+        for crash_epoch in (0, 2):
+            train(job_name, crash_epoch, first_rate)
+        if first_rate is None and scheduler_name in ("exponential", "cosine", "sequential"):  # Others overwrite it.
+            with pytest.raises(chainps.ConflictError, match="run_once"):
+                train(job_name, new_rate=10)
+        assert train(job_name, None, first_rate) == train(f"{job_name} uninterrupted", None, first_rate)
 
 
 def test_restore_hyperparameters_ignores_a_new_argument(run_program):

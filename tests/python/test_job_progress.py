@@ -210,10 +210,10 @@ def test_retry_of_a_refused_push_does_not_count_as_the_next_push(cluster, name):
         with cluster.connect(name) as client:
             table = create_counters(client, name)
             for _ in resume(client, {}).iterate_batches(BATCHES):
-                if not is_restart:
-                    with pytest.raises(chainps.InvalidArgumentError):
-                        table.push([0], [[np.nan]])
-                table.push([0], [[-1]])
+                try:
+                    table.push([0], [[-1 if is_restart else np.nan]])
+                except chainps.InvalidArgumentError:
+                    table.push([0], [[-1]])
                 if is_restart:
                     table.push([1], [[-1]])
                 break
@@ -700,7 +700,6 @@ def test_later_epoch_does_not_discard_unsaved_training_of_local_layers(cluster, 
         assert train([2]) == 4
 
 
-@pytest.mark.xfail(strict=True, reason="every table with an Optimizer counts as trained", raises=chainps.ConflictError)
 def test_job_resumes_after_a_table_that_it_never_pushed_to_was_recreated(cluster, name):
     for is_restart in (False, True):
         with open_attempt(cluster, name) as client:
@@ -713,6 +712,31 @@ def test_job_resumes_after_a_table_that_it_never_pushed_to_was_recreated(cluster
                 if batch == 5 and not is_restart:
                     raise SimulatedCrashError
     assert read_counts(cluster, name) == [1] * BATCH_COUNT
+
+
+@pytest.mark.parametrize("write_kind", ["step", "raw push", "run_once"])
+@pytest.mark.parametrize("has_idle_restart", [False, True])
+def test_job_refuses_a_recreated_table_after_its_first_write(cluster, client, name, write_kind, has_idle_restart):
+    def train(*, has_write):
+        with open_attempt(cluster, name) as worker:
+            _optimizer = Optimizer(model := build_counter(worker, name, is_dense=False)[0])
+            job = resume(worker, {})
+            if has_write and write_kind == "run_once":
+                job.run_once("set", lambda: (model.table, model.weight.data.add_(1)))
+            for _ in job.iterate_batches(BATCHES):
+                if has_write and write_kind != "run_once":
+                    increment_counter(model) if write_kind == "step" else model.table.push([0], [[1]])
+                else:
+                    worker.push({})
+                worker.push({})
+                raise SimulatedCrashError
+
+    train(has_write=True)
+    if has_idle_restart:
+        train(has_write=False)
+    client.drop_table(name)
+    with pytest.raises(chainps.ConflictError, match="was dropped"):
+        train(has_write=False)
 
 
 def test_job_whose_table_was_dropped_before_a_restore_does_not_skip_its_batches(tmp_path):

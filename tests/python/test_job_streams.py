@@ -250,3 +250,21 @@ def test_unreadable_shard_does_not_fail_the_shard_of_another_rank(run_ranks, cli
     (queue := client.create_queue(name, lease_timeout_s=3600, max_attempt_count=1)).add_shards(["unreadable", "good"])
     run_ranks(read_unreadable_shard, name)
     assert list(queue.get_progress().failed_shards) == ["unreadable"]
+
+
+def test_epochs_that_end_with_break_complete_their_shards(cluster, name):
+    with cluster.connect(name) as client:
+        table, job = client.create_table(name, 1, chainps.SGD(1)), resume(client, {})
+        (queue := client.create_queue(name, max_attempt_count=2)).add_shards(map(str, range(6)))
+        queue.seal()
+        for epoch in range(20):
+            batches = job.iterate_batches(queue, lambda shard, start: [int(shard)] * (2 - start), epoch=epoch)
+            for step, row_id in enumerate(batches, 1):
+                table.push([row_id], [[-1]])
+                if step == 3:
+                    break
+            batches.close()
+            if epoch == 2:
+                assert queue.get_progress().completed_count >= 2
+        assert queue.get_progress().is_finished
+        assert table.pull(range(6)).ravel().tolist() == [2] * 6

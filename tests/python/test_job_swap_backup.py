@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import functools
 import itertools
 
 import pytest
@@ -86,6 +87,58 @@ def test_crash_during_a_swap_keeps_the_trained_values(cluster, client, name, swa
         evaluate_other_values(cluster, name, has_crash=has_crash, swap=swap, is_dense=is_dense, is_queue=is_queue)
     assert build_counter(client, name, is_dense)[0](ID).item() == 3
     assert list_backups(client) == old_backups
+
+
+@pytest.mark.parametrize("is_dense", [False, True])
+@pytest.mark.parametrize("error_class", [SystemExit, KeyboardInterrupt])
+def test_orderly_exit_during_a_swap_keeps_the_trained_values(cluster, client, name, error_class, is_dense):
+    old_backups = list_backups(client)
+    with contextlib.suppress(SystemExit), cluster.connect(name) as worker, contextlib.suppress(KeyboardInterrupt):
+        model = build_counter(worker, name, is_dense)[0]
+        torch.nn.init.zeros_(next(model.parameters()))
+        for index in resume(worker, {}).iterate_batches(range(3)):
+            increment_counter(model)
+            with swap_by_loads(model) if index == 1 else contextlib.nullcontext():
+                if index == 1:
+                    raise error_class
+    evaluate_other_values(cluster, name, has_crash=False, is_dense=is_dense)
+    assert build_counter(client, name, is_dense)[0](ID).item() == 3
+    assert list_backups(client) == old_backups
+
+
+def test_break_after_a_complete_swap_leaves_no_backup(cluster, client, name):
+    old_backups = list_backups(client)
+    with cluster.connect(name) as worker:
+        model = build_counter(worker, name, False)[0]
+        for _ in resume(worker, {}).iterate_batches(range(3)):
+            increment_counter(model)
+            with swap_by_loads(model):
+                assert list_backups(client) != old_backups
+            break
+    assert list_backups(client) == old_backups
+
+
+@pytest.mark.parametrize("has_job", [False, True])
+def test_stream_repeats_a_complete_swap_and_refuses_a_new_one(cluster, name, has_job):
+    def train(swap_indices, crash_index=None):
+        with open_attempt(cluster, name) as client:
+            model = build_counter(client, name, False)[0]
+            (queue := client.create_queue(name)).add_shards(["only"])
+            queue.seal()
+            iterate = functools.partial(resume(client, {}).iterate_batches, queue) if has_job else queue.iterate_batches
+            for index in iterate(lambda _, start_index: range(start_index, 4)):
+                if index in swap_indices:
+                    with swap_by_loads(model):
+                        pass
+                increment_counter(model)
+                crash_if(index == crash_index)
+
+    train([1], crash_index=1)
+    train([1], crash_index=2)
+    with pytest.raises(chainps.ConflictError, match="did not overwrite"):
+        train([1, 2])
+    train([1])
+    assert read_counts(cluster, name, 1) == [4]
 
 
 def test_crash_before_any_write_of_a_swap_keeps_the_trained_values(cluster, name):

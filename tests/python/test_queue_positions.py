@@ -187,18 +187,10 @@ def test_training_on_a_list_of_all_batches_is_refused(client, name, table):
 REFUSED, ACCEPTED = [[0, -60], [0, -60]], [[0, 0], [0, 0]]  # Only the sum exceeds max_gradient_norm.
 
 
+@pytest.mark.parametrize("row_id", [0, 1])
 @pytest.mark.parametrize(
-    ("row_id", "first_gradients", "repeated_gradients"),
-    [
-        (0, REFUSED, REFUSED),
-        (1, REFUSED, REFUSED),
-        (1, REFUSED, ACCEPTED),
-        (1, ACCEPTED, REFUSED),
-        (1, np.full((2, 2), np.nan), ACCEPTED),
-        pytest.param(
-            0, REFUSED, ACCEPTED, marks=pytest.mark.xfail(raises=AssertionError, reason="it looks like a replacement")
-        ),
-    ],
+    ("first_gradients", "repeated_gradients"),
+    [(REFUSED, REFUSED), (REFUSED, ACCEPTED), (ACCEPTED, REFUSED), (np.full((2, 2), np.nan), ACCEPTED)],
 )
 def test_push_after_a_refused_one_to_the_same_table_is_applied_once(
     client, name, row_id, first_gradients, repeated_gradients
@@ -227,6 +219,72 @@ def test_replacement_that_omits_the_refused_row_is_applied_once(client, name, re
                 count_batch(table, 2)
             break
     assert read_counts(table, 1)[0] == [1, 0, 1, 0]
+
+
+@pytest.fixture(params=["queue", "job", "stream"])
+def run_first_batch(request, cluster, name):
+    """Calls a function with a table in the first batch of a new client, which then leaves its loop."""
+
+    def run_batch(function):
+        with cluster.connect(name) as client:
+            table = client.create_table(name, 2, chainps.SGD(1, max_gradient_norm=10))
+            if request.param == "queue":
+                batches = create_queue(client, name, 1).iterate_batches(read_shard)
+            else:
+                source = (range(2),) if request.param == "job" else (create_queue(client, name, 1), read_shard)
+                batches = pytest.importorskip("chainps.torch").resume(client, {}).iterate_batches(*source)
+            for _ in batches:
+                function(table)
+                break
+            return read_counts(table, 1)[0]
+
+    return run_batch
+
+
+@pytest.mark.parametrize("receiver", ["push", "future", "flush", "next push"])
+@pytest.mark.parametrize("invalid_gradient", [-100, np.nan])
+def test_repeated_batch_receives_a_failure_from_the_same_call(run_first_batch, receiver, invalid_gradient):
+    failures = []
+
+    def push_rows(table, gradient, last_id):
+        call_name = "push"
+        try:
+            future = (table.push if receiver == "push" else table.push_async)([0], [[gradient, 0]])
+            call_name = receiver
+            {"future": lambda: future.result(), "flush": table.client.flush}.get(receiver, lambda: None)()
+            count_batch(table, 3)
+        except chainps.InvalidArgumentError:
+            failures.append(call_name)
+            count_batch(table, 1)
+        for row_id in range(0, last_id + 1, 2):
+            count_batch(table, row_id)
+
+    assert run_first_batch(lambda table: push_rows(table, invalid_gradient, 0)) == [1, 1, 0, 0]
+    assert run_first_batch(lambda table: None) == [1, 1, 0, 0]
+    for _ in range(2):
+        assert run_first_batch(lambda table: push_rows(table, -1, 2)) == [1, 1, 1, 0]
+    assert failures == [receiver if invalid_gradient == -100 else "push"] * 3
+
+
+def test_push_after_new_nan_in_an_applied_push_is_refused(run_first_batch):
+    def push_nan_and_replacement(table):
+        with pytest.raises(chainps.InvalidArgumentError, match="nan"):
+            table.push([0], [[np.nan, 0]])
+        with pytest.raises(chainps.ConflictError, match="continue with the next batch"):
+            count_batch(table, 0)
+
+    for function in (lambda table: count_batch(table, 0), push_nan_and_replacement):
+        assert run_first_batch(function) == [1, 0, 0, 0]
+
+
+def test_flush_after_break_raises_the_failure_of_an_unawaited_push(client, name):
+    table = client.create_table(name, 2, chainps.SGD(1, max_gradient_norm=10))
+    for batch in create_queue(client, name, 1).iterate_batches(read_shard):
+        table.push_async([batch], [[-100, 0]])
+        break
+    with pytest.raises(chainps.InvalidArgumentError, match="max_gradient_norm"):
+        client.flush()
+    client.flush()
 
 
 def test_loops_may_skip_batches_or_push_nothing(client, name, table):

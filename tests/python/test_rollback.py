@@ -1,7 +1,12 @@
+import contextlib
+import itertools
 import json
+import random
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
+from test_queue_positions import interrupt_admission
 
 import chainps
 from chainps._command import run_command
@@ -83,6 +88,76 @@ def test_an_iterator_continues_by_itself(cluster, client, name, tmp_path, skips_
     assert sum(expected_counts) <= layer.weight.item() <= sum(expected_counts) + 1  # The void batch may be local.
     assert queue.get_progress().is_finished
     assert not list(cluster.data_dir.glob("checkpoints/rollback-*"))
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_generated_loops_with_faults_apply_each_acknowledged_push_once(cluster, client, name, tmp_path, seed):
+    """All pushes of a batch have the same row. The last run of the batch tells which of them have succeeded."""
+    push_count, shard_count, faults, iterations = 3, 10, random.Random(seed), itertools.count()
+    table = client.create_table(name, push_count, chainps.SGD(1, max_gradient_norm=9))
+    queue = client.create_queue(name, max_attempt_count=1000)
+    queue.add_shards(map(str, range(shard_count)))
+    queue.seal()
+    expected = np.full((shard_count * BATCH_COUNT, push_count), -1)
+
+    def push(batch, column):
+        gradient = faults.choice([-1, -1, -1, -100, -100 if batches.is_repeat else np.nan])
+        update = {table: ([batch], np.eye(push_count)[[column]] * gradient)}
+        step, kind = faults.choice([None, client.last_step + 2]), faults.choice(["plain", "async", "timeout", "signal"])
+        try:
+            if kind == "async":
+                return client.push_async(update, step).result()
+            with interrupt_admission(faults.randrange(12) if kind == "signal" and not batches.is_repeat else None):
+                return client.push(update, step, timeout=0 if kind == "timeout" else None)
+        except chainps.PushTimeoutError as error:
+            return client.push(update, error.step) if faults.random() < 0.5 else error.future.result()
+        except (chainps.TimeoutError, KeyboardInterrupt):
+            return client.push(update, step)
+
+    while not queue.get_progress().is_finished:
+        for batch in (batches := queue.iterate_batches(read_shard, prefetch=faults.choice([None, id]))):
+            if (iteration := next(iterations)) == 8:
+                client.save_checkpoint(tmp_path)
+            elif iteration == 20:
+                roll_back(cluster, tmp_path)
+            for column in range(break_index := faults.choice([1, 2, 3, *[push_count + 1] * 7]))[:push_count]:
+                expected[batch, column] = 0
+                with contextlib.suppress(chainps.InvalidArgumentError):
+                    push(batch, column)
+                    expected[batch, column] = 1
+            if break_index <= push_count:
+                break
+        batches.close()
+        client.accept_rollback()
+    assert table.pull(range(len(expected))).tolist() == expected.tolist()
+
+
+def test_push_after_an_explicit_accept_beside_an_open_iterator_is_refused(cluster, client, table, name, tmp_path):
+    (queue := client.create_queue(name)).add_shards(["0"])
+    client.save_checkpoint(tmp_path)
+    next(batches := queue.iterate_batches(read_shard))
+    roll_back(cluster, tmp_path)
+    client.accept_rollback()
+    with pytest.raises(chainps.UnsupportedOperationError, match="close"):
+        table.push([0], [[-1, 0]])
+    table.push([next(batches)], [[-1, 0]])
+    batches.close()
+    table.push([0], [[0, -1]])
+    assert table.pull([0]).tolist() == [[1, 1]]
+
+
+def test_future_of_a_timed_out_push_follows_a_rollback(cluster, client, table, name, tmp_path):
+    (queue := client.create_queue(name)).add_shards(["0"])
+    queue.seal()
+    client.save_checkpoint(tmp_path)
+    for iteration, batch in enumerate(queue.iterate_batches(read_shard)):
+        if iteration == 0:
+            roll_back(cluster, tmp_path)
+        try:
+            table.push([batch], [[-1, 0]], timeout=0)
+        except chainps.PushTimeoutError as error:
+            error.future.result()
+    assert table.pull(range(BATCH_COUNT)).tolist() == [[1, 0]] * BATCH_COUNT
 
 
 def test_modules_use_nothing_from_before_the_rollback(cluster, name, tmp_path):

@@ -307,7 +307,6 @@ def test_gradient_that_one_rank_refuses_fails_the_step_of_all(ranks, table):
     assert [rank.last_step for rank in ranks] == [2] * RANK_COUNT
 
 
-@pytest.mark.xfail(raises=chainps.ConflictError, reason="only the rank with equal data takes its push for a retry")
 def test_default_steps_stay_equal_after_a_failure(ranks, client, name):
     dropped_table = client.create_table(name, 1)
     client.drop_table(name)

@@ -822,19 +822,43 @@ def test_timeout_of_one_rank_does_not_leave_the_common_step(run_ranks, name):
     assert run_ranks(step_with_expired_timeout, name) == [[3]] * RANK_COUNT
 
 
-def write_dense_values_of_rank(client, rank, name):
+def write_dense_values_of_rank(client, rank, name, write_kind, is_before_step):
     layer = nn.Embedding.from_pretrained(torch.zeros(1, 1), freeze=False)
     wrapper = DistributedDataParallel(Dense(layer, client=client, name=name, optimizer=chainps.SGD(1)))
+
+    def write_weight():
+        if write_kind != "only rank 0" or rank == 0:
+            offsets = {"rounded": 10 + 1e-6 * rank, "only rank 1": rank}
+            if write_kind != "only rank 1" or rank == 1:
+                layer.weight.data.add_(offsets.get(write_kind, 10 + 90 * rank))
+        if write_kind == "broadcast":
+            distributed.broadcast(layer.weight.data, 0)
+
     for _ in range(2):
         wrapper.zero_grad()
-        wrapper(torch.tensor([0])).neg().sum().backward()
-        layer.weight.data.add_(10 + 90 * rank)
+        try:
+            wrapper(torch.tensor([0])).neg().sum().backward()
+        except chainps.UnsupportedOperationError as error:
+            return str(error)
+        if is_before_step:
+            write_weight()
         Optimizer(wrapper).step()
-    return layer.weight.item()
+        if not is_before_step:
+            write_weight()
+    client.flush()
+    return read_rows_of_all_ranks(wrapper.module.tables["weight"], [0])
 
 
-def test_dense_has_the_values_of_the_first_rank_after_different_writes(run_ranks, name):
-    assert run_ranks(write_dense_values_of_rank, name) == [22] * RANK_COUNT
+@pytest.mark.parametrize("is_before_step", [False, True])
+@pytest.mark.parametrize("write_kind", ["different", "only rank 1"])
+def test_different_writes_of_the_ranks_to_a_dense_are_refused(run_ranks, name, write_kind, is_before_step):
+    for message in run_ranks(write_dense_values_of_rank, name, write_kind, is_before_step):
+        assert "rank 1 has written other values" in message
+
+
+@pytest.mark.parametrize("write_kind", ["rounded", "only rank 0", "broadcast"])
+def test_dense_has_the_writes_of_the_first_rank(run_ranks, name, write_kind):
+    assert run_ranks(write_dense_values_of_rank, name, write_kind, False) == [[22]] * RANK_COUNT
 
 
 FLAT_NORMS = {
@@ -1140,10 +1164,10 @@ def read_after_a_push_that_spans_the_backward_pass(anonymous_client, rank, name,
     with chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client:
         embedding, wrapper = build_counters(client, name, 2), DistributedDataParallel(nn.Linear(1, 1))
         optimizer = Optimizer(embedding)
-        with mock.patch.object(client, "_run_push") as run_push, ThreadPoolExecutor(1) as executor:
+        with mock.patch("chainps.client.run_push") as run_push, ThreadPoolExecutor(1) as executor:
             (client.push_async({}) if is_asynchronous else executor.submit(client.push, {})).result()
         wrapper(embedding(torch.tensor([rank]))).sum().backward()
-        client._run_push(*run_push.call_args.args)  # The admitted push completes only after the backward pass.
+        chainps.client.run_push(*run_push.call_args.args)  # The admitted push completes only after the backward pass.
         client.flush()
         if rank == 1:  # Steps only after the read of rank 0, unless that waits for this step.
             barrier, deadline = distributed.barrier(async_op=True), time.monotonic() + 2

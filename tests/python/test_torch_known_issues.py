@@ -5,12 +5,9 @@ import contextlib
 import pytest
 import torch
 from job_support import COUNTER_OPTIONS, build_counter, crash_if, increment_counter, open_attempt, read_counts
-from test_torch_distributed import run_ranks as run_ranks
-from torch.nn.parallel import DistributedDataParallel
 
 import chainps
 from chainps.torch import resume
-from chainps.torch.server_tables import writes
 
 pytestmark = pytest.mark.usefixtures("configure_torch")
 
@@ -57,33 +54,3 @@ def test_variable_that_run_once_sets_is_restored_or_refused(cluster, name):
             settings = {}
             resume(client, {}).run_once("configure", lambda settings=settings: settings.update(scale=2))
             assert settings == {"scale": 2}
-
-
-@mark_wrong_result("the edit assigns the values that it has computed")
-def test_nonlinear_edit_keeps_a_simultaneous_push(cluster, client, name, monkeypatch):
-    increment_counter(model := build_counter(client, name, False)[0])
-    send_edit = writes._send_edit
-
-    def push_and_send_edit(*arguments):
-        with cluster.connect() as other_client:
-            other_client.get_table(name).push([0], [[5]])
-        send_edit(*arguments)
-
-    monkeypatch.setattr(writes, "_send_edit", push_and_send_edit)
-    with allow_refusal():
-        model.weight.data.clamp_(max=0.5)
-    assert read_counts(cluster, name, 1) in ([-4], [-4.5])
-
-
-def write_different_values(client, rank, name):
-    model, layer = build_counter(client, name, True)
-    increment_counter(wrapper := DistributedDataParallel(model))
-    with allow_refusal():
-        layer.weight.data.add_(rank)
-        increment_counter(wrapper)
-        return layer.weight.item()
-
-
-@mark_wrong_result("a write to a Dense is no collective call")
-def test_different_writes_of_the_ranks_to_a_dense_are_refused(run_ranks, name):
-    assert run_ranks(write_different_values, name) == [None, None]

@@ -130,14 +130,14 @@ def replace_invalid_gradient(anonymous_client, rank, name, stop_iteration):
     with connect_shared(anonymous_client, rank, name) as client:
         table = client.create_table(name, 1, chainps.SGD(1))
         for iteration, batch in enumerate(resume(client, {}, name=name).iterate_batches(range(BATCH_COUNT))):
-            with pytest.raises(chainps.InvalidArgumentError, match="the local ranks 1 have"):
+            with pytest.raises(chainps.InvalidArgumentError, match="the local ranks 1 have|in an earlier run"):
                 table.push([batch], [[torch.nan if rank == 1 else -1]])
             table.push([batch], [[-1]])
             if iteration == stop_iteration:
                 return
 
 
-def test_step_that_a_nan_has_failed_takes_no_job_step_on_any_rank(run_ranks, cluster, name):
+def test_step_that_a_nan_has_failed_shifts_no_later_push_of_any_rank(run_ranks, cluster, name):
     for stop_iteration in (1, None):
         run_ranks(replace_invalid_gradient, name, stop_iteration)
     assert read_counts(cluster, name, BATCH_COUNT) == [1] * BATCH_COUNT

@@ -24,6 +24,8 @@ from torch.utils.hooks import RemovableHandle
 
 from chainps.client import Client
 from chainps.errors import ClosedError, UnsupportedOperationError
+from chainps.torch.dense_layers.parameter import DenseParameter
+from chainps.torch.dense_layers.write_log import WriteSummary, has_other_writes
 from chainps.torch.gradients.average_norms import GradientLayout, compute_average_norms
 from chainps.torch.gradients.gradient import GradientRows, ServerGradient, sum_rows
 from chainps.torch.module import run_eagerly
@@ -46,6 +48,7 @@ class _Report:
     keys: list[_Key] = dataclasses.field(default_factory=list)  # Of the parameters outside the wrapped module.
     optimized_keys: list[_Key] = dataclasses.field(default_factory=list)  # Those of `keys` that have an optimizer.
     frozen_keys: list[_Key] = dataclasses.field(default_factory=list)  # Of all that need no gradient.
+    writes: dict[_Key, list[WriteSummary] | None] = dataclasses.field(default_factory=dict)  # To those of a Dense.
 
 
 class _GradientExchange:
@@ -125,7 +128,11 @@ class _GradientExchange:
             report.layouts[key] = GradientLayout(rows.ids, tuple(other_parameters[key].shape))
             if _can_await_push(client := other_parameters[key].table.client):
                 report.last_steps[key] = (client._native.get_worker_hash(), client._native.get_last_step())
+        for key, parameter in (other_parameters | self._wrapped_parameters).items():
+            if isinstance(parameter, DenseParameter) and (writes := parameter.write_log.take_summaries()) != []:
+                report.writes[key] = writes
         reports = self._gather_reports(report)
+        _check_equal_writes(reports)
         norms_by_key = self._compute_norms(reports, own_gradients)
         _expect_rank_pushes(other_parameters, reports)
         for key, parameter in self._wrapped_parameters.items():
@@ -174,6 +181,19 @@ class _GradientExchange:
 def _notify_exchange(get_exchange: "weakref.ref[_GradientExchange]", parameter: torch.Tensor) -> None:
     if (exchange := get_exchange()) is not None:
         exchange.handle_gradient(parameter)
+
+
+def _check_equal_writes(reports: list[_Report]) -> None:
+    """Omits the parameters without a gradient on the first rank, which may have joined, or have deleted them."""
+    first = reports[0]
+    for rank, report in enumerate(reports):
+        for key, writes in report.writes.items():
+            if (key in first.gradients or key in first.layouts) and has_other_writes(first.writes.get(key, []), writes):
+                raise UnsupportedOperationError(
+                    f"rank {rank} has written other values to {key[0]!r} than rank 0, whose writes alone are stored; "
+                    "under DistributedDataParallel all ranks must make the same writes, so seed or broadcast the "
+                    "operands"
+                )
 
 
 def _expect_rank_pushes(parameters: Mapping[_Key, ServerParameter], reports: list[_Report]) -> None:

@@ -12,9 +12,10 @@ from typing import Any
 import torch
 from torch import distributed
 
+from chainps import _native
 from chainps._arguments import check_type, convert_integer, convert_string
 from chainps._loop_tracker import track_calling_loop
-from chainps._push_window import STEPS_PER_BATCH, STEPS_PER_PUSH, AppliedOffsets, ProgressRecorder, PushWindow
+from chainps._push_window import STEPS_PER_BATCH, STEPS_PER_PUSH, AppliedOffsets, Failures, ProgressRecorder, PushWindow
 from chainps._shard_cursor import prefetch_batches
 from chainps._write_buffer import STATE_KINDS, BufferedWrite, buffer_writes
 from chainps.client import Client, _is_success
@@ -28,8 +29,9 @@ from chainps.torch.jobs.gate import Gate, JobStatus, admit_push_outside_batch, g
 from chainps.torch.jobs.gradients import watch_remaining_gradients
 from chainps.torch.jobs.objects import JobObjects
 from chainps.torch.jobs.padding import mask_gradients
+from chainps.torch.jobs.progress import RankProgress
 from chainps.torch.jobs.ranks import Ranks
-from chainps.torch.jobs.record import Schedule, Slot, find_applied_offsets
+from chainps.torch.jobs.record import Schedule, Slot
 from chainps.torch.jobs.state import compute_checksum
 from chainps.torch.jobs.store import JobStore, list_training_jobs, make_progress_assignment
 from chainps.torch.jobs.stream import QueueBatch, ReadShard, Stream, open_stream, record_abandoned_batches
@@ -140,7 +142,8 @@ class Job:
             self._backup.restore_rows(record)
         self._earlier_schedules = record.schedules
         self._next_base_step = record.schedules[-1].get_end_step() if record.schedules else 0
-        make_assignment = functools.partial(make_progress_assignment, self._table, self._ranks.rank)
+        self._pushed_table_ids: set[int] = set()  # In the batches of this process.
+        make_assignment = functools.partial(_make_progress_part, self._table, self._ranks.rank, self._pushed_table_ids)
         self._recorder = ProgressRecorder(client._native, make_assignment)
         self._previous_epoch: int | None = None  # Of the last call of iterate_batches.
         self._is_first_call = self._is_before_position = bool(state)
@@ -528,7 +531,7 @@ class Job:
                     f"job {self.name!r} has not trained {name!r}; pass a new name, or name={self.name!r} to continue it"
                 )
         for table in (parameter.table for parameter in parameters):
-            if record.table_ids.get(table.name) not in (None, table._native.get_id()) and (
+            if record.table_ids.get(table.name) not in (None, table._native.get_id(), *record.unpushed_table_ids) and (
                 self._client.get_table(table.name)._native.get_id() != record.table_ids[table.name]
             ):  # The second test excludes an older module that still exists.
                 raise ConflictError(
@@ -605,7 +608,11 @@ class Job:
 
     def _is_untrained(self) -> bool:
         """A job is not new if its first start has saved, and was then refused."""
-        return self.is_new or self.epoch == 0 or (self._ranks.rank == 0 and not self._get_store().read_steps(1)[0][0])
+        return (
+            self.is_new
+            or self.epoch == 0
+            or (self._ranks.rank == 0 and not self._get_store().read_progress(1)[0].job_step)
+        )
 
     def _discard_gradients(self) -> None:
         """The gradients of an interrupted batch would be added to those of its repetition."""
@@ -634,8 +641,8 @@ class Job:
             self._recorder,
             base_step,
             is_in_loop,
-            find_applied_offsets(self._earlier_schedules, slot.unit_index, slot.slot_index),
-            find_applied_offsets(self._earlier_schedules, slot.group.start, slot.slot_index),
+            self._record.find_applied_offsets(self._earlier_schedules, slot.unit_index, slot.slot_index),
+            self._record.find_applied_offsets(self._earlier_schedules, slot.group.start, slot.slot_index),
             has_applied_load=slot.group.start < self._record.load_end_index,
         )
 
@@ -661,7 +668,7 @@ class Job:
             self.is_padding,
             AppliedOffsets(STEPS_PER_BATCH, {}) if self.is_padding else offsets,
             first_rank_offsets,
-            functools.partial(_check_push, self._gate, self.name, thread_id),
+            functools.partial(_check_push, self._gate, self.name, thread_id, self._pushed_table_ids),
             has_applied_load,
             trained_offset=trained_offset,
         )
@@ -737,16 +744,18 @@ class Job:
         self._saver.finish_writes()
         self._record.save_count += 1
         state = self._encode_objects()
+        written_ids = {write.table.get_id() for write in writes}
+        self._record.unpushed_table_ids = sorted(set(self._record.unpushed_table_ids) - written_ids)
         self._ranks.broadcast_result(lambda: self._get_store().commit_snapshot(self._record, state, writes))
         self._update_gate()
 
     def _encode_objects(self) -> bytes:
         """Collective. Also updates the record's lists of tables."""
         record, parameters = self._record, self._list_parameters()
+        table_ids = {p.table.name: p.table._native.get_id() for p in parameters if p.requires_grad and p.has_optimizer}
+        record.replace_table_ids(table_ids, self._gate.trained_table_ids)
         record.table_names = sorted({*record.table_names, *(parameter.table.name for parameter in parameters)})
         record.object_tables = sorted({*record.object_tables, *self._list_object_tables()})
-        trained_tables = [p.table for p in parameters if p.requires_grad and p.has_optimizer]
-        record.table_ids = {table.name: table._native.get_id() for table in trained_tables}
         self._gate.trained_table_ids |= set(record.table_ids.values())
         record.pushed_table_ids = sorted(self._gate.trained_table_ids)
         return self._objects.encode_states(record)
@@ -793,7 +802,7 @@ class Job:
         return {parameter.table.name for parameter in parameters if parameter.requires_grad}
 
 
-def _check_push(gate: Gate, job_name: str, thread_id: int, table_ids: set[int]) -> None:
+def _check_push(gate: Gate, job_name: str, thread_id: int, pushed_table_ids: set[int], table_ids: set[int]) -> None:
     """The order of other threads' pushes could differ in a restart. Those of autograd work for the iterating one."""
     if threading.get_ident() != thread_id and torch._C._current_graph_task_id() == -1:
         raise UnsupportedOperationError(
@@ -802,6 +811,13 @@ def _check_push(gate: Gate, job_name: str, thread_id: int, table_ids: set[int]) 
     for table_id in table_ids:
         gate.check_training(table_id)
     gate.trained_table_ids |= table_ids
+    pushed_table_ids |= table_ids
+
+
+def _make_progress_part(
+    table: _native.Table, rank: int, table_ids: set[int], job_step: int, load_job_step: int, failures: Failures
+) -> "_native.Push":
+    return make_progress_assignment(table, rank, RankProgress(job_step, load_job_step, failures, table_ids))
 
 
 def _has_local_parameters(value: object) -> bool:

@@ -12,6 +12,7 @@ from torch.utils._python_dispatch import is_in_torch_dispatch_mode
 from torch.utils._pytree import tree_leaves
 
 from chainps.table import Ids, Table
+from chainps.torch.dense_layers.write_log import WriteLog
 from chainps.torch.gradients.gradient import GradientRows
 from chainps.torch.jobs.gate import record_copy
 from chainps.torch.module import run_eagerly
@@ -46,6 +47,16 @@ class DenseParameter(ServerParameter):
     store: ParameterStore
     key: str  # Its name in the module.
     aliases: "weakref.WeakValueDictionary[int, torch.Tensor]"  # By id(), those of `data`, `detach()` and their views.
+    arrays: "weakref.WeakValueDictionary[int, NDArray[Any]]"  # By id(), those that have shared its memory.
+    write_log: WriteLog
+
+    def has_array_view(self) -> bool:
+        """Unlike an alias, a NumPy array cannot be moved to another storage."""
+        if not self.arrays:
+            return False
+        with torch._C.DisableTorchFunctionSubclass():
+            start = (storage := self.untyped_storage()).data_ptr()
+        return any(0 <= array.ctypes.data - start < storage.nbytes() for array in list(self.arrays.values()))
 
     @contextlib.contextmanager
     def move_aliases(self) -> Iterator[None]:
@@ -227,6 +238,8 @@ def _is_alias(tensor: torch.Tensor, source: torch.Tensor) -> bool:
 
 def _watch_alias(result: Any, source: Any) -> Any:
     parameter = _find_parameter(source)
+    if parameter is not None and isinstance(result, np.ndarray):
+        parameter.arrays[id(result)] = result
     if parameter is None or type(result) is not torch.Tensor or result.layout != torch.strided:
         return result
     if (result.requires_grad and torch.is_grad_enabled()) or torch._C._functorch.is_functorch_wrapped_tensor(result):

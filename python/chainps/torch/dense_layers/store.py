@@ -22,6 +22,7 @@ from chainps.torch.dense_layers.buffers import INTEGER_INITIALIZER, decode_buffe
 from chainps.torch.dense_layers.parameter import DenseParameter, ForwardParameter, StaleParameter, WatchedParameter
 from chainps.torch.dense_layers.storage_pool import StoragePool
 from chainps.torch.dense_layers.write_flags import WriteFlags
+from chainps.torch.dense_layers.write_log import WriteLog
 from chainps.torch.jobs import gate as job_gate
 from chainps.torch.load_policy import is_keeping_rows, is_loading, is_overwriting_rows, write_detectors
 from chainps.torch.module import run_eagerly
@@ -109,6 +110,8 @@ class DenseStore:
         parameter.__class__ = DenseParameter
         assert isinstance(parameter, DenseParameter)
         parameter.store, parameter.key, parameter.aliases = self, key, weakref.WeakValueDictionary()
+        parameter.arrays = weakref.WeakValueDictionary()
+        parameter.write_log = WriteLog() if previous is None else previous.write_log
         parameter.register(self.tables[key], self.setup)
         self.parameters[key] = parameter
 
@@ -266,6 +269,9 @@ class DenseStore:
         with torch._C.DisableTorchFunctionSubclass():
             if self._has_stale_alias(key):
                 parameter.detach().copy_(torch.from_numpy(values))  # Advances the version, as a local step does.
+                torch.clear_autocast_cache()
+            elif parameter.has_array_view():
+                self._get_data(key).copy_(torch.from_numpy(values))  # An earlier pass can still run backward.
                 torch.clear_autocast_cache()
             elif key in self._stepped_keys or not self._has_known_values(key):
                 # Copying in place would change the graph of an earlier forward pass.
@@ -441,11 +447,20 @@ class DenseStore:
                     self.setup.propose_rows(self.tables[key], self._split_blocks(key, self._known_values[key])[1])
             return
         for key in keys:
+            if key in self.parameters and self.setup.get_writer_group() is not None:
+                self._log_write(key, is_tracked=operator_name is not None)
             if key in self.parameters and self._is_written_by_other_rank(key):
                 self._follow_write(key)
         if values := {key: self._read_local(key) for key in keys if not self._is_written_by_other_rank(key)}:
             self._edit_tensors(values, operator_name)
             self._record_writes(values)
+
+    def _log_write(self, key: str, *, is_tracked: bool) -> None:
+        window, write_log = self._client._get_push_window(), self.parameters[key].write_log
+        if is_tracked and (window is None or window.applied_offset == window.first_rank_offsets.default == 0):
+            write_log.add_write(self._round_known_values(key), self._read_local(key))
+        else:
+            write_log.add_uncomparable_write()
 
     def _publish_batch_writes(self, keys: list[str], window: PushWindow) -> None:
         """The writes that are found first after a batch was left are that batch's, so its repetition skips them."""
@@ -470,6 +485,7 @@ class DenseStore:
             apply_loads(self.setup, [self.convert_entry(key, tensor) for key, tensor in tensors.items()])
             for key in tensors.keys() & self.parameters.keys():
                 self.parameters[key].__class__ = DenseParameter
+                self.parameters[key].write_log.add_uncomparable_write()
             self._record_writes({key: self._encode_entry(key, tensor) for key, tensor in tensors.items()})
 
     def convert_entry(self, key: str, entry: torch.Tensor) -> Load:

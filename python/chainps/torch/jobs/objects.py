@@ -14,6 +14,7 @@ import torch
 from chainps._arguments import check_type
 from chainps.errors import ArgumentTypeError, ConflictError, InvalidArgumentError
 from chainps.torch.jobs.ranks import Ranks
+from chainps.torch.jobs.rate_forecast import RateForecast
 from chainps.torch.jobs.record import JobRecord
 from chainps.torch.jobs.state import (
     check_replicated_state,
@@ -69,6 +70,8 @@ class JobObjects:
         """Collective. Sets the state to which `restore_snapshot` returns, and with which changes are compared."""
         self._snapshot = encode_state(states := self._get_states())
         self._set_baseline(states)
+        optimizers = [value for value in self.by_key.values() if isinstance(value, torch.optim.Optimizer)]
+        self._rate_forecast = RateForecast(optimizers, filter(_is_scheduler, self.by_key.values()))
         # DistributedDataParallel broadcasts the buffers of rank 0, which changes nothing before the first batch.
         self._first_rank_checksums = self._ranks.gather_values(list(self._checksums.values()))[0]
 
@@ -170,14 +173,19 @@ class JobObjects:
     def check_first_call(self, record: JobRecord, *, is_at_position: bool) -> None:
         """Refuses a change of hyperparameters since `resume`. A new rate looks like a repeated scaling."""
         checksums = [value for (_, name), value in self._compute_checksums().items() if name.endswith(_GROUPS_SUFFIX)]
-        record.first_checksums = record.first_checksums or checksums
+        if not record.first_checksums:
+            record.first_checksums, record.sets_first_rates = checksums, self._rate_forecast.has_other_change()
         repeats = {
             *record.start_checksums,
             *self._checksums.values(),
             *([] if is_at_position else record.first_checksums),
         }
         changed_keys = {key for key, _ in self._find_changes()}
-        if not self._is_schedule_repeated(changed_keys) and not repeats.issuperset(checksums):
+        if self._restores_hyperparameters or repeats.issuperset(checksums):
+            return
+        if not self._is_schedule_repeated(changed_keys) or (
+            not record.sets_first_rates and not self._shared_keys and self._rate_forecast.has_other_change()
+        ):
             self._check_hyperparameters(self._list_hyperparameters(changed_keys - self._shared_keys))
 
     def check_arguments(self) -> None:

@@ -6,8 +6,9 @@ import json
 from collections.abc import Iterator
 from typing import Any, NamedTuple, Self
 
-from chainps._push_window import STEPS_PER_BATCH, STEPS_PER_PUSH, AppliedOffsets
+from chainps._push_window import STEPS_PER_BATCH, STEPS_PER_PUSH, AppliedOffsets, Failures
 from chainps.errors import InvalidArgumentError
+from chainps.torch.jobs.progress import RankProgress
 
 
 class Slot(NamedTuple):
@@ -65,15 +66,21 @@ class Schedule:
 
     def get_applied_offset(self, unit_index: int, slot_index: int, *, is_gathered: bool = False) -> int:
         """Returns the batch's last applied step minus its base, or STEPS_PER_BATCH if a later batch has one."""
+        if (location := self.locate_slot(unit_index, slot_index)) is None:
+            return 0
+        rank, base_step = location
+        return min(max(self.last_steps[0 if is_gathered else rank] - base_step, 0), STEPS_PER_BATCH)
+
+    def locate_slot(self, unit_index: int, slot_index: int) -> tuple[int, int] | None:
+        """Returns the rank and the base step of a batch."""
         rank_count, first_iteration = len(self.worker_ids), 0
         for start, end in itertools.pairwise(self.boundaries):
             if start <= unit_index < end:
                 iteration, rank = divmod(unit_index - start, rank_count)
                 slot_count = (first_iteration + iteration) * self.unit_size + slot_index
-                base_step = self.base_step + slot_count * STEPS_PER_BATCH
-                return min(max(self.last_steps[0 if is_gathered else rank] - base_step, 0), STEPS_PER_BATCH)
+                return rank, self.base_step + slot_count * STEPS_PER_BATCH
             first_iteration += len(range(start, end, rank_count))
-        return 0
+        return None
 
     def find_group(self, step: int) -> range:
         """Returns the unit indices of the iteration that contains `step`, or an empty range."""
@@ -122,6 +129,12 @@ class JobRecord:
     # Like `shard_positions`: the index of a batch that `break` has left, and the offset of its last push by then.
     abandoned_batches: dict[str, dict[str, list[int]]] = dataclasses.field(default_factory=dict)
     predecessors: dict[str, int] = dataclasses.field(default_factory=dict)  # The client's last job and its epoch.
+    sets_first_rates: bool = True  # Whether the first run may have set a rate beside its schedulers, before its loop.
+    unpushed_table_ids: list[int] = dataclasses.field(
+        default_factory=list
+    )  # Of `table_ids`, unless a rank's row has it.
+    # For the last steps of earlier schedules, by the result of `_make_failure_key`.
+    failures: dict[str, Failures] = dataclasses.field(default_factory=dict)
 
     @classmethod
     def decode(cls, content: bytes) -> Self:
@@ -139,16 +152,52 @@ class JobRecord:
     def has_remaining_batches(self) -> bool:
         return bool(self.schedules) and len(self.schedules[-1].boundaries) > 1 and not self.is_epoch_closed
 
+    def add_final_progress(self, progress_by_rank: list[RankProgress]) -> None:
+        """Call it once no rank of the last schedule can push."""
+        schedule = self.schedules[-1]
+        last_load_step = max(progress.load_job_step for progress in progress_by_rank)
+        self.load_end_index = max(self.load_end_index, schedule.find_group(last_load_step).stop)
+        for rank, progress in enumerate(progress_by_rank):
+            schedule.last_steps[rank] = max(schedule.last_steps[rank], progress.job_step)
+            if progress.failures:
+                self.failures[_make_failure_key(rank, progress.job_step)] = progress.failures
+        keys = {_make_failure_key(*entry) for schedule in self.schedules for entry in enumerate(schedule.last_steps)}
+        self.failures = {key: failures for key, failures in self.failures.items() if key in keys}
+        self.add_pushed_tables(progress_by_rank)
 
-def find_applied_offsets(schedules: list[Schedule], unit_index: int, slot_index: int) -> AppliedOffsets:
-    def find_offset(name: str | None) -> int:
-        offsets = [
-            schedule.get_applied_offset(unit_index, slot_index, is_gathered=is_gathered)
-            for schedule in schedules
-            for is_gathered in {False, name in schedule.gathered_tables}
-            if name not in schedule.loaded_tables
-        ]
-        return max(offsets, default=0)
+    def replace_table_ids(self, table_ids: dict[str, int], known_ids: set[int]) -> None:
+        """Call it before `table_names` is updated. `known_ids` were in an earlier save, or have had a push."""
+        unpushed_ids = set(self.unpushed_table_ids)
+        for name, table_id in table_ids.items():
+            if table_id not in known_ids and (name not in self.table_names or self.table_ids.get(name) in unpushed_ids):
+                unpushed_ids.add(table_id)
+        is_stream = bool(self.batching) and "batch_size" not in self.batching  # Its pushes store no `RankProgress`.
+        self.unpushed_table_ids = [] if is_stream else sorted(unpushed_ids.intersection(table_ids.values()))
+        self.table_ids = table_ids
 
-    names = {name for schedule in schedules for name in schedule.gathered_tables + schedule.loaded_tables}
-    return AppliedOffsets(find_offset(None), {name: find_offset(name) for name in names})
+    def add_pushed_tables(self, progress_by_rank: list[RankProgress]) -> None:
+        for ids in (progress.table_ids for progress in progress_by_rank):
+            self.unpushed_table_ids = [] if ids is None else sorted(set(self.unpushed_table_ids).difference(ids))
+
+    def find_applied_offsets(self, schedules: list[Schedule], unit_index: int, slot_index: int) -> AppliedOffsets:
+        def find_offset(name: str | None) -> int:
+            offsets = [
+                schedule.get_applied_offset(unit_index, slot_index, is_gathered=is_gathered)
+                for schedule in schedules
+                for is_gathered in {False, name in schedule.gathered_tables}
+                if name not in schedule.loaded_tables
+            ]
+            return max(offsets, default=0)
+
+        names = {name for schedule in schedules for name in schedule.gathered_tables + schedule.loaded_tables}
+        offsets = AppliedOffsets(find_offset(None), {name: find_offset(name) for name in names})
+        for schedule in schedules if self.failures else ():
+            if location := schedule.locate_slot(unit_index, slot_index):
+                key = _make_failure_key(location[0], location[1] + offsets.default)
+                if offsets.default < STEPS_PER_BATCH and key in self.failures:
+                    return offsets._replace(failures=self.failures[key])
+        return offsets
+
+
+def _make_failure_key(rank: int, job_step: int) -> str:
+    return f"{rank} {job_step}"

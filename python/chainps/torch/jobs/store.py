@@ -16,6 +16,7 @@ from chainps.client import Client
 from chainps.errors import ConflictError, InvalidArgumentError, NotFoundError
 from chainps.snapshot import JOB_PREFIX
 from chainps.table import Rows, Table
+from chainps.torch.jobs.progress import RankProgress
 from chainps.torch.jobs.record import JobRecord
 from chainps.torch.server_tables.reads import pull_rows, split_requests
 
@@ -26,7 +27,7 @@ _ROW_BYTES = _DIM * _BYTES_PER_VALUE
 
 # The table holds byte strings, each in consecutive rows from the id `region << 32`. Region 0 is the header: the format
 # version, the slot of the latest save, and the sizes of its record and state. Slot s has the regions 2s+1 and 2s+2.
-# Region 5 has a row for each rank, with the job steps of its last push and of its last load. Version 1 used the
+# Region 5 has a row for each rank, with its `RankProgress`. Version 1 used the
 # client's last step instead. Only version 3 has region 6. In region 7, the row of a table's id has 1 more than the
 # `save_count` after which that table was loaded. Region 8 has the `save_count` and the number of the last applied
 # write of a staging table, in which the nth write is region n. Region 9 has 1 more than the `save_count` that the
@@ -77,9 +78,9 @@ class JobStore:
             if self.version == 1:
                 self._convert_record(record, client_steps)
                 self.write_snapshot(record, state)  # From now on, other pushes of the workers cannot affect it.
-            stored_steps, load_steps = self.read_steps(len(schedule.worker_ids))
-            record.load_end_index = max(record.load_end_index, schedule.find_group(max(load_steps)).stop)
-            schedule.last_steps = list(map(max, schedule.last_steps, stored_steps))
+            record.add_final_progress(self.read_progress(len(schedule.worker_ids)))
+        elif record.schedules:
+            record.add_pushed_tables(self.read_progress(len(record.schedules[-1].worker_ids)))
         return record, state, self._read_loaded_tables(record.save_count)
 
     def _fence_worker(self, worker_id: str) -> int:
@@ -109,16 +110,11 @@ class JobStore:
     def read_state(self) -> bytes:
         return self._read_region(2 * self._slot + 2, self._state_size)
 
-    def read_steps(self, rank_count: int) -> tuple[list[int], list[int]]:
-        """Returns each rank's job step, and that of its last load, with all pushes acknowledged before the call."""
+    def read_progress(self, rank_count: int) -> list[RankProgress]:
+        """Reflects all pushes that were acknowledged before the call."""
         self.table.client.sync()
         content = self._read_region(_PROGRESS_REGION, rank_count * _ROW_BYTES)
-
-        def decode_steps(offset: int) -> list[int]:
-            starts = range(offset, len(content), _ROW_BYTES)
-            return [int.from_bytes(content[start : start + _STEP_BYTES], "little") for start in starts]
-
-        return decode_steps(0), decode_steps(_STEP_BYTES)
+        return [RankProgress.decode(content[start:]) for start in range(0, len(content), _ROW_BYTES)]
 
     def commit_snapshot(self, record: JobRecord, state: bytes, writes: list[BufferedWrite]) -> None:
         """Once the snapshot is written, `writes` are applied: by this call, or after a crash by `take_over`."""
@@ -223,9 +219,10 @@ class JobStore:
             self.table.assign(ids[part], _encode_rows(content[part.start * _ROW_BYTES : part.stop * _ROW_BYTES]))
 
 
-def make_progress_assignment(table: _native.Table, rank: int, job_step: int, load_job_step: int) -> "_native.Push":
-    """Returns the part of a push that stores its `job_step` in the job's `table`."""
-    return _make_assignment(table, _PROGRESS_REGION, rank, job_step | load_job_step << 8 * _STEP_BYTES)
+def make_progress_assignment(table: _native.Table, rank: int, progress: RankProgress) -> "_native.Push":
+    """Returns the part of a push that stores `progress` in the job's `table`."""
+    ids = np.array([(_PROGRESS_REGION << 32) + rank], np.uint64)
+    return table, ids, _encode_rows(progress.encode()), _native.WriteKind.ASSIGN
 
 
 def record_load(job_table: _native.Table, save_count: int, table: Table) -> None:

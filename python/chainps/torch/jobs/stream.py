@@ -152,6 +152,7 @@ class Stream:
         self._padding: Any = None
         self._void_batches = collections.deque[Any]()  # `prefetch` has received them, and then their lease has ended.
         self._positions: dict[str, int] = {}
+        self._saved_positions: dict[str, int] = {}
         self._position_changes: dict[str, int | None] = {}
         self._queue_key: str | None = None  # In the job's record. A loader's batches do not outlast their epoch.
         self._abandoned_batches: dict[str, list[int]] = {}
@@ -314,8 +315,15 @@ class Stream:
         if self._needs_shard() and (lease := self._acquire_lease()) is not None:
             start_index = self._positions.get(decode_shard_name(lease.get_name()), 0)
             self._cursor = ShardCursor(self._job._client._native, lease, start_index, self._read_shard, self._prefetch)
-            self._holder.cursors.append(self._cursor)
+            self._holder.cursors.append(cursor := self._cursor)
             self._read_batch()
+            # Epochs that end with `break` save only at their start, when they hold no shard.
+            if (
+                self._queue_key is not None
+                and cursor.is_exhausted
+                and start_index == self._saved_positions.get(cursor.name)
+            ):
+                self._complete_shard(cursor)
 
     def _acquire_lease(self) -> _native.ShardLease | None:
         acquisition = self._queue._native.try_acquire_shard(self._job._record.worker_hashes)
@@ -336,7 +344,7 @@ class Stream:
             is_in_loop,
             AppliedOffsets(0, {}) if cursor is None else cursor.get_applied_offsets(),
             _ALL_APPLIED if first_offset is None else AppliedOffsets(first_offset, {}),
-            has_applied_load=False,
+            has_applied_load=cursor is not None and cursor.has_applied_load(),
             trained_offset=trained_offset if batch_index == job.batch_index else 0,
         )
 
@@ -354,11 +362,15 @@ class Stream:
         self._save_source()
         job._record.is_epoch_closed = is_final
         job._save_position([iteration_index, iteration_index + 1], 1)
+        self._saved_positions = dict(self._positions)
         for cursor in [cursor for cursor in self._holder.cursors if cursor.is_exhausted]:
-            if cursor.complete():
-                self._position_changes[cursor.name] = None
-            self._holder.cursors.remove(cursor)
-            self._next_poll_time = 0.0
+            self._complete_shard(cursor)
+
+    def _complete_shard(self, cursor: ShardCursor) -> None:
+        if cursor.complete():
+            self._position_changes[cursor.name] = None
+        self._holder.cursors.remove(cursor)
+        self._next_poll_time = 0.0
 
     def _save_source(self) -> None:
         """A queue needs nothing beside the positions."""
@@ -425,7 +437,7 @@ def _copy_batch(batch: Any) -> Any:
     return tree_map(lambda leaf: leaf.detach().clone() if torch.is_tensor(leaf) else copy.copy(leaf), batch)
 
 
-def _refuse_position(_job_step: int, _load_job_step: int) -> "_native.Push":
+def _refuse_position(*_: object) -> "_native.Push":
     raise AssertionError("the pushes of padding are skipped")
 
 

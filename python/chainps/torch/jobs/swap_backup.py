@@ -7,6 +7,7 @@ import json
 import logging
 import struct
 import sys
+from collections.abc import Iterator
 
 import numpy as np
 
@@ -37,6 +38,7 @@ class _Header:
     offset: int  # Of the batch's last push or write before the swap.
     # By table name: its id, the result of `_list_last_steps`, and the region and size of each part of its rows.
     tables: dict[str, tuple[int, dict[str, int], list[tuple[int, int]]]] = dataclasses.field(default_factory=dict)
+    is_closed: bool = False  # Whether the program has left the batch, and closed its client without an exception.
 
 
 class SwapBackup:
@@ -52,6 +54,7 @@ class SwapBackup:
         self._header: _Header | None = None
         self._store: JobStore | None = None
         self._is_sync_due = False
+        self._closed_header: _Header | None = None  # Its values are restored only if the program continues its epoch.
         self._batch: list[object] = []
         self._window: PushWindow | None = None
         self._copy_indices: dict[str, int] = {}  # By table name: the number of the batch's pushes before the copy.
@@ -65,21 +68,35 @@ class SwapBackup:
         (size,) = _HEADER_SIZE.unpack(store._read_region(_HEADER_REGION, _HEADER_SIZE.size))
         content = store._read_region(_HEADER_REGION, _HEADER_SIZE.size + size)[_HEADER_SIZE.size :]
         header = _Header(**json.loads(content)) if content else None
-        is_due = header is not None and header.batch[0] == record.epoch and record.has_remaining_batches()
-        if header is None or not is_due or not all(self._can_restore(header, tables, name) for name in header.tables):
+        if header is None or header.batch[0] != record.epoch or not record.has_remaining_batches():
+            self.drop_backup()
+        elif header.is_closed:
+            self._closed_header = header
+        else:
+            self._restore_values(header)
+
+    def _restore_values(self, header: _Header | None) -> None:
+        tables, self._closed_header = {table.name: table for table in self._client.list_tables()}, None
+        if header is None or not all(self._can_restore(header, tables, name) for name in header.tables):
             self.drop_backup()
             return
         _logger.warning("restoring the values of %s from before an interrupted overwrite", sorted(header.tables))
+        for changes in self._iterate_changes(header, tables):
+            overwrite_rows(changes.table, changes.ids, changes.rows)
+        self._header, self._is_sync_due = header, True
+        self._client._native.sync(None)
+
+    def _iterate_changes(self, header: _Header, tables: dict[str, Table]) -> Iterator[Load]:
+        """Yields the rows of the backup that differ from the current ones."""
+        assert self._store is not None
         for name, (_, _, parts) in header.tables.items():
             table = tables[name]
             new_ids = get_exact_table(table).list_ids().view(np.int64)
             for region, size in parts:
-                arrays = np.load(io.BytesIO(store._read_region(region, size)))
-                _restore_changes(Load(table, arrays["ids"], arrays["rows"]))
+                arrays = np.load(io.BytesIO(self._store._read_region(region, size)))
+                yield Load(table, arrays["ids"], arrays["rows"]).select_changes()
                 new_ids = np.setdiff1d(new_ids, arrays["ids"])
-            _restore_changes(Load(table, new_ids, compute_initial_rows(table, new_ids)))
-        self._header, self._is_sync_due = header, True
-        self._client._native.sync(None)
+            yield Load(table, new_ids, compute_initial_rows(table, new_ids)).select_changes()
 
     def _can_restore(self, header: _Header, tables: dict[str, Table], name: str) -> bool:
         table_id, old_steps, _ = header.tables[name]
@@ -90,13 +107,16 @@ class SwapBackup:
     def begin_batch(self, batch: list[object], window: PushWindow) -> None:
         """Makes `window` send the writes that `restore_rows` has undone."""
         self._batch, self._window, self._copy_indices = batch, window, {}
+        if (header := self._closed_header) is not None:
+            self._restore_values(header if header.batch[0] == batch[0] else None)
         if self._is_sync_due:  # Each Dense pulls its values again. In `resume`, this would end the modules' setups.
             self._client.sync()
             self._is_sync_due = False
         if self._header is not None and self._header.batch == batch:
-            offset, (default, by_table) = self._header.offset, window.applied_offsets
+            offset, (default, by_table, failures) = self._header.offset, window.applied_offsets
             by_table = {name: min(table_offset, offset) for name, table_offset in by_table.items()}
-            window.applied_offsets = window.first_rank_offsets = AppliedOffsets(min(default, offset), by_table)
+            offsets = AppliedOffsets(min(default, offset), by_table, failures)
+            window.applied_offsets = window.first_rank_offsets = offsets
 
     def end_batch(self) -> None:
         if self._header is not None and self._header.batch == self._batch:
@@ -117,8 +137,8 @@ class SwapBackup:
                 return
             self.drop_backup()
             header = _Header(self._batch, window.offset)
-        if self._drop_at_close not in self._client._close_handlers:
-            self._client._close_handlers.append(self._drop_at_close)
+        if self._close_backup not in self._client._close_handlers:
+            self._client._close_handlers.append(self._close_backup)
         if table.name not in header.tables:
             try:
                 self._add_table(header, table)
@@ -129,15 +149,22 @@ class SwapBackup:
     def drop_backup(self) -> None:
         """The overwrites since its beginning then survive a crash."""
         if self._store is not None:
-            self._write_header(self._store, b"")
+            self._write_header(self._store, None)
             with contextlib.suppress(TimeoutError):  # The next backup or `resume` finds the table.
                 self._session.drop_table(self._name, timeout=_MANAGER_TIMEOUT_S)
-        self._store = self._header = None
+        self._store = self._header = self._closed_header = None
         self._copy_indices.clear()
 
-    def _drop_at_close(self) -> None:
-        if _is_success(sys.exception()):  # The program has left the batch with `break`, and accepts its values.
-            with contextlib.suppress(ClosedError):  # A later `resume` has taken over.
+    def _close_backup(self) -> None:
+        """`break` after a permanent overwrite looks like a caught error or an exit during a swap, so the backup stays."""
+        if (header := self._header) is None or self._store is None or not _is_success(sys.exception()):
+            return
+        with contextlib.suppress(ClosedError):  # A later `resume` has taken over.
+            tables = {table.name: table for table in self._client.list_tables()}
+            can_restore = all(self._can_restore(header, tables, name) for name in header.tables)
+            if can_restore and any(len(changes.ids) for changes in self._iterate_changes(header, tables)):
+                self._write_header(self._store, dataclasses.replace(header, is_closed=True))
+            else:
                 self.drop_backup()
 
     def _add_table(self, header: _Header, table: Table) -> None:
@@ -153,10 +180,11 @@ class SwapBackup:
             parts.append((region, file.tell()))
         entry = table._native.get_id(), steps, parts
         header = dataclasses.replace(header, tables=header.tables | {table.name: entry})
-        self._write_header(self._store, json.dumps(vars(header)).encode())
+        self._write_header(self._store, header)
         self._header = header
 
-    def _write_header(self, store: JobStore, content: bytes) -> None:
+    def _write_header(self, store: JobStore, header: _Header | None) -> None:
+        content = b"" if header is None else json.dumps(vars(header)).encode()
         store._write_region(_HEADER_REGION, _HEADER_SIZE.pack(len(content)) + content)
         self._session.sync()  # A checkpoint that has a later write then also has this one.
 
@@ -166,8 +194,3 @@ class SwapBackup:
         steps = {key: step for key, step in list_pushes(client, table._native).items() if key[0] not in own_workers}
         steps |= {key: step for key, step in list_pushes(client, None).items() if key[0] in own_workers and key[1]}
         return {f"{worker} {is_gradient}": step for (worker, is_gradient), step in steps.items()}
-
-
-def _restore_changes(load: Load) -> None:
-    changes = load.select_changes()
-    overwrite_rows(changes.table, changes.ids, changes.rows)

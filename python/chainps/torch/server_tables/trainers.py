@@ -56,6 +56,11 @@ def count_other_trainers(table: Table) -> int:
     return len(remove_rank_workers(table.client, workers))
 
 
+def has_concurrent_trainers(table: Table) -> bool:
+    """Unlike `count_other_trainers`, omits the workers that have pushed before this client's first step."""
+    return _find_start(table) is not None and count_other_trainers(table) > 0
+
+
 def find_other_job(table: Table) -> str | None:
     """Returns the table of a job that has trained `table`, possibly with this worker id, and that was not resumed."""
     if _find_start(table) is not None or get_exact_table(table).count_rows() == 0:

@@ -1,11 +1,13 @@
 """Overwrites and edits of parameters. Each request is one atomic push, which keeps the rows' optimizer state."""
 
 import enum
+import functools
 import logging
 import weakref
 from collections.abc import Callable
 
 import numpy as np
+import torch
 from numpy.typing import NDArray
 
 from chainps import _native
@@ -16,6 +18,7 @@ from chainps.table import Rows, Table
 from chainps.torch.load_policy import is_overwriting_rows
 from chainps.torch.ranks import await_rank_pushes, forget_rank_pushes
 from chainps.torch.server_tables.reads import split_requests
+from chainps.torch.server_tables.trainers import has_concurrent_trainers
 
 
 class EditKind(enum.Enum):
@@ -24,23 +27,34 @@ class EditKind(enum.Enum):
     ASSIGNMENT = enum.auto()  # The edit overwrites them.
     ADDITION = enum.auto()  # They are kept.
     SCALING = enum.auto()  # They are scaled like the old value.
+    CLAMPING = enum.auto()  # They are kept within the bound.
+    FUNCTION = enum.auto()  # The edit would overwrite them with a function of the old value, so it is refused.
 
 
-# In-place operators that are linear in their first argument.
 _EDIT_KINDS = {
     **dict.fromkeys(
         ["add_", "sub_", "addcmul_", "addcdiv_", "addmm_", "addmv_", "addr_", "index_add_", "scatter_add_", "lerp_"],
         EditKind.ADDITION,
     ),
     **dict.fromkeys(["mul_", "div_", "neg_", "renorm_"], EditKind.SCALING),
+    **dict.fromkeys(
+        ["clamp_", "clip_", "clamp_min_", "clamp_max_", "maximum_", "minimum_", "relu_", "hardtanh_"], EditKind.CLAMPING
+    ),
+    **dict.fromkeys(["copy_", "fill_", "masked_fill_", "zero_"], EditKind.ASSIGNMENT),
 }
 
 # By table id. Each assigns the FTRL state that was loaded since the table's last step, if the rows now fit it.
 _state_restorers: weakref.WeakKeyDictionary[Client, dict[int, Callable[[Table], None]]] = weakref.WeakKeyDictionary()
 
 
+@functools.cache
 def get_edit_kind(operator_name: str) -> EditKind:
-    return _EDIT_KINDS.get(operator_name.removeprefix("_foreach_"), EditKind.ASSIGNMENT)
+    if (name := operator_name.removeprefix("_foreach_")) in _EDIT_KINDS:
+        return _EDIT_KINDS[name]
+    operator = getattr(torch.ops.aten, name, None) if name.endswith("_") else None
+    overloads = [] if operator is None else [getattr(operator, overload) for overload in operator.overloads()]
+    is_function = any(torch.Tag.pointwise in overload.tags for overload in overloads)
+    return EditKind.FUNCTION if is_function else EditKind.ASSIGNMENT
 
 
 def is_interruption(error: BaseException) -> bool:
@@ -107,9 +121,9 @@ def edit_rows(
             "twice; call client.forget_timed_out_pushes() first if it is a new write"
         )
     try:
-        _send_edit(table, ids, old_rows, rows, kind)
+        _send_edit(table, ids, old_rows, rows, kind, operator_name)
     except BaseException as error:
-        if is_interruption(error) and kind is not EditKind.ASSIGNMENT:
+        if is_interruption(error) and kind not in (EditKind.ASSIGNMENT, EditKind.CLAMPING):
             table.client._interrupted_edits.add(edit)
         if isinstance(error, TimeoutError):
             error.args = (
@@ -119,11 +133,19 @@ def edit_rows(
         raise
 
 
-def _send_edit(table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, kind: EditKind) -> None:
+def _send_edit(table: Table, ids: NDArray[np.int64], old_rows: Rows, rows: Rows, kind: EditKind, name: str) -> None:
+    is_checked = kind is EditKind.FUNCTION and not is_overwriting_rows() and not is_next_write_skipped(table)
+    if is_checked and not np.array_equal(rows, old_rows) and has_concurrent_trainers(table):
+        raise ConflictError(
+            f"{name} could erase a push of another worker that trains {table.name!r}; use add_, mul_ or clamp_, or "
+            "write inside overwrite_server_rows()"
+        )
+    write_kind = _native.WriteKind.CLAMP if kind is EditKind.CLAMPING else _native.WriteKind.TRANSFORM
     # The requests do not depend on the values, so that a job that repeats the edit gives them the same steps.
     for part in split_requests(len(ids), table.dim):
         (indices,) = (rows[part] != old_rows[part]).any(1).nonzero()
-        send_transform(table, ids[part][indices], *_fit_transform(old_rows[part][indices], rows[part][indices], kind))
+        scales, offsets = _fit_transform(old_rows[part][indices], rows[part][indices], kind)
+        send_transform(table, ids[part][indices], scales, offsets, write_kind)
 
 
 def follow_edit(table: Table, row_count: int) -> bool:
@@ -153,6 +175,8 @@ def _fit_transform(old_rows: Rows, rows: Rows, kind: EditKind) -> tuple[Rows, Ro
     with np.errstate(all="ignore"):
         if kind is EditKind.SCALING:
             scales = np.where(is_unchanged, np.float32(1), rows / old_rows)
+        elif kind is EditKind.CLAMPING:  # The sign of a zero tells the upper bound from the lower.
+            scales = np.where(is_unchanged, np.float32(1), np.copysign(np.float32(0), old_rows - rows))
         else:
             scales = (is_unchanged | (kind is EditKind.ADDITION)).astype(np.float32)
         offsets = rows - scales * old_rows
@@ -160,9 +184,15 @@ def _fit_transform(old_rows: Rows, rows: Rows, kind: EditKind) -> tuple[Rows, Ro
     return np.where(is_finite, scales, np.float32(0)), np.where(is_finite, offsets, rows)
 
 
-def send_transform(table: Table, ids: NDArray[np.int64], scales: Rows, offsets: Rows) -> None:
+def send_transform(
+    table: Table,
+    ids: NDArray[np.int64],
+    scales: Rows,
+    offsets: Rows,
+    kind: _native.WriteKind = _native.WriteKind.TRANSFORM,
+) -> None:
     """A job numbers the edits of a batch with its pushes. Other writes must not advance `last_step`."""
     if (has_job_step := table.client._get_push_window() is not None) or len(ids) > 0:
         coefficients = np.concatenate([scales, offsets], axis=1)
-        push = (table._native, ids.view(np.uint64), coefficients, _native.WriteKind.TRANSFORM)
+        push = (table._native, ids.view(np.uint64), coefficients, kind)
         table.client._send_write(push, has_job_step=has_job_step)
