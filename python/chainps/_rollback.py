@@ -105,6 +105,12 @@ def call_through_rollbacks(client: "Client", call: Callable[[], Value]) -> Value
             native.follower.follow_rollback()
 
 
+def follow_new_client(client: "Client", auxiliary_client: "Client") -> None:
+    native: object = client._native
+    if isinstance(native, _FollowingSession):
+        native.follower.wrap_client(auxiliary_client)
+
+
 def _open_successor_session(client: "Client") -> tuple[_native.Client, list[int]]:
     """Waits for as long as the restore lasts, which depends on the size of the model."""
     timeout_s = convert_timeout(client._timeout)
@@ -140,8 +146,11 @@ class RollbackFollower:
         self.is_batch_void = self.refuses_pushes = False
         for client in (self._client, self._client._auxiliary_client):
             if client is not None and client not in self._wrapped_clients:
-                client._native = cast(_native.Client, _FollowingSession(self, client._native))
-                self._wrapped_clients.append(client)
+                self.wrap_client(client)
+
+    def wrap_client(self, client: "Client") -> None:
+        client._native = cast(_native.Client, _FollowingSession(self, client._native))
+        self._wrapped_clients.append(client)
 
     def close(self) -> None:
         self.is_active = lambda: False

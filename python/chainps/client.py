@@ -5,8 +5,10 @@ import contextlib
 import functools
 import logging
 import os
+import signal
 import sys
 import threading
+import traceback
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -30,7 +32,7 @@ from chainps._command import run_command
 from chainps._exit_code import exit_failed_child, has_dropped_pushes
 from chainps._interrupts import run_push
 from chainps._push_window import PushWindow
-from chainps._rollback import Successor, accept_rollback, get_session
+from chainps._rollback import Successor, accept_rollback, follow_new_client, get_session
 from chainps._shared_session import BorrowedSession, connect_anonymously, convert_ranks
 from chainps.errors import (
     ArgumentTypeError,
@@ -447,7 +449,7 @@ class Client:
 
     def _close(self, timeout: float | None, is_failure: bool) -> None:
         try:
-            if is_failure:
+            if is_failure or _is_exit_by_signal(sys.exception()):
                 for setup in list(self._setups):  # The exception may have interrupted an initialization.
                     self._remove_deferred_write(setup)
                 self._setups.clear()
@@ -496,7 +498,10 @@ class Client:
                 # A rollback replaces it before this client's session, so it cannot borrow that again.
                 client._connect_session = functools.partial(connect_anonymously, timeout=self._timeout)
             elif self._auxiliary_client is None:
-                self._auxiliary_client = self._open_session(None)
+                client = self._open_session(None)
+                self._native.list_tables(convert_timeout(None))  # Raises if `client` has reached a restored cluster.
+                self._auxiliary_client = client
+                follow_new_client(self, client)
             return self._auxiliary_client
 
     def _get_rank_hash(self) -> int:
@@ -726,6 +731,15 @@ def _refuse_push_in_repeated_batch() -> None:
 
 def _is_success(exception: BaseException | None) -> bool:
     return exception is None or (isinstance(exception, SystemExit) and exception.code in (None, 0))
+
+
+def _is_exit_by_signal(exception: BaseException | None) -> bool:
+    """Unlike the program's own `sys.exit(0)`, that of a signal handler may interrupt anything."""
+    if not isinstance(exception, SystemExit):
+        return False
+    handlers = (signal.getsignal(number) for number in signal.valid_signals())
+    codes = {getattr(getattr(handler, "func", handler), "__code__", None) for handler in handlers}
+    return any(frame.f_code in codes for frame, _ in traceback.walk_tb(exception.__traceback__))
 
 
 def _finalize_client(native: _native.Client) -> None:

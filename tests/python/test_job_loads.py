@@ -1,5 +1,6 @@
 """A job admits a load outside `run_once` only before its first save, or as its last operation."""
 
+import contextlib
 import copy
 
 import pytest
@@ -150,3 +151,25 @@ def test_load_succeeds_while_an_unrelated_job_changes(cluster, client, name, eve
         model.load_state_dict({"weight": torch.ones(2, 1)})
         assert JobStore.read_record is read_record
         assert model.weight.tolist() == [[1], [1]]
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_snapshot_refuses_an_interrupted_final_load(cluster, name, tmp_path, is_repeated):
+    def interrupt_load(*_):
+        raise KeyboardInterrupt
+
+    with cluster.connect(name) as client:
+        model = CounterPair(client, name, False)
+        for _ in resume(client, {"model": model}).iterate_batches(range(2)):
+            model.increment_weights()
+        state = {key: value * 5 for key, value in model.state_dict().items()}
+        with model.local.register_load_state_dict_pre_hook(interrupt_load), pytest.raises(KeyboardInterrupt):
+            model.load_state_dict(state)
+        if is_repeated:
+            model.load_state_dict(state)
+        client.save_checkpoint(tmp_path)
+    with chainps.open_checkpoint(tmp_path) as snapshot:
+        model = CounterPair(snapshot, name, False)
+        with contextlib.nullcontext() if is_repeated else pytest.raises(chainps.ConflictError):
+            snapshot.load_job_state(name, {"model": model})
+            assert model() == [10, 10]

@@ -16,6 +16,8 @@ from job_support import (
     open_attempt,
     read_counts,
 )
+from test_torch_distributed import RANK_COUNT
+from test_torch_distributed import run_ranks as run_ranks
 
 import chainps
 from chainps.torch import Dense, Optimizer, overwrite_server_rows, resume
@@ -54,6 +56,44 @@ def swap_by_copies(model):
             parameter.data.copy_(backup)
 
 
+@contextlib.contextmanager
+def swap_by_assignments(model):
+    (parameter,) = model.parameters()
+    with overwrite_server_rows():
+        backup, parameter.data = parameter.data, torch.full((1, 1), 100.0)
+        yield
+        parameter.data = backup
+
+
+@contextlib.contextmanager
+def swap_by_vectors(model):
+    backup = torch.nn.utils.parameters_to_vector(model.parameters()).detach()
+    with overwrite_server_rows():
+        torch.nn.utils.vector_to_parameters(torch.tensor([100.0]), model.parameters())
+        yield
+        torch.nn.utils.vector_to_parameters(backup, model.parameters())
+
+
+@contextlib.contextmanager
+def swap_by_edit(model):
+    (parameter,) = model.parameters()
+    backup = parameter.data.clone()
+    with overwrite_server_rows():
+        parameter.data.add_(100 - backup)
+        yield
+        parameter.data = backup
+
+
+@contextlib.contextmanager
+def swap_by_unnoticed_copy(model):
+    (parameter,) = model.parameters()
+    backup = parameter.data * 1
+    with overwrite_server_rows():
+        parameter.data = torch.full((1, 1), 100.0)
+        yield
+        parameter.data = backup
+
+
 def iterate_batches(client, name, job, is_queue):
     if not is_queue:
         return job.iterate_batches(range(3))
@@ -79,7 +119,7 @@ def list_backups(client):
     return [table.name for table in client.list_tables() if "/.swap/" in table.name]
 
 
-@pytest.mark.parametrize("swap", [swap_by_loads, swap_by_copies])
+@pytest.mark.parametrize("swap", [swap_by_loads, swap_by_copies, swap_by_assignments, swap_by_vectors])
 @pytest.mark.parametrize(("is_dense", "is_queue"), [(False, False), (True, False), (False, True)])
 def test_crash_during_a_swap_keeps_the_trained_values(cluster, client, name, swap, is_dense, is_queue):
     old_backups = list_backups(client)
@@ -139,6 +179,14 @@ def test_stream_repeats_a_complete_swap_and_refuses_a_new_one(cluster, name, has
         train([1, 2])
     train([1])
     assert read_counts(cluster, name, 1) == [4]
+
+
+@pytest.mark.parametrize("swap", [swap_by_edit, swap_by_unnoticed_copy])
+@pytest.mark.parametrize("is_dense", [False, True])
+def test_restart_refuses_to_train_on_from_a_swap_without_a_backup(cluster, name, swap, is_dense):
+    evaluate_other_values(cluster, name, has_crash=True, swap=swap, is_dense=is_dense)
+    with pytest.raises(chainps.ConflictError, match="between two overwrites"):
+        evaluate_other_values(cluster, name, has_crash=False, swap=swap, is_dense=is_dense)
 
 
 def test_crash_before_any_write_of_a_swap_keeps_the_trained_values(cluster, name):
@@ -212,3 +260,23 @@ def test_crash_during_a_swap_without_a_job_keeps_the_trained_values(cluster, nam
             raise SimulatedCrashError
     with cluster.connect(name) as client:
         assert build_counter(client, name, False)[0](ID).item() == 1
+
+
+def swap_on_ranks(anonymous_client, rank, name, has_crash):
+    with (
+        contextlib.suppress(chainps.ConflictError),
+        chainps.connect(anonymous_client.cluster_file, f"{name} {rank}") as client,
+    ):
+        wrapper = torch.nn.parallel.DistributedDataParallel(build_counter(client, name, False)[0])
+        for _ in resume(client, {}).iterate_batches(range(RANK_COUNT)):
+            increment_counter(wrapper)
+            with contextlib.suppress(SimulatedCrashError), swap_by_copies(wrapper):
+                crash_if(has_crash)
+            break
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only a job with one rank has a backup")
+def test_crash_during_a_swap_of_several_ranks_keeps_the_trained_values(run_ranks, cluster, name):
+    for has_crash in (True, False):
+        run_ranks(swap_on_ranks, name, has_crash)
+    assert read_counts(cluster, name, 1) == [1]

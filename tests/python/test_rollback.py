@@ -160,6 +160,20 @@ def test_future_of_a_timed_out_push_follows_a_rollback(cluster, client, table, n
     assert table.pull(range(BATCH_COUNT)).tolist() == [[1, 0]] * BATCH_COUNT
 
 
+def test_first_read_of_a_weight_follows_a_rollback(cluster, client, name, tmp_path):
+    pytest.importorskip("torch", minversion="2.6")
+    from chainps.torch import Embedding
+
+    model = Embedding(1, 1, client=client, name=name, initializer=chainps.Constant(3))
+    (queue := client.create_queue(name)).add_shards(["0"])
+    client.save_checkpoint(tmp_path)
+    for _ in queue.iterate_batches(read_shard):
+        for _ in range(2):
+            roll_back(cluster, tmp_path)
+            assert model.weight.item() == 3
+        break
+
+
 def test_modules_use_nothing_from_before_the_rollback(cluster, name, tmp_path):
     torch = pytest.importorskip("torch", minversion="2.6")
     from job_support import build_counter, increment_counter

@@ -1,11 +1,14 @@
 """An edit keeps the push that another worker makes between its read and its write, or raises."""
 
+import contextlib
+
 import pytest
 import torch
-from job_support import build_counter, increment_counter
+from job_support import build_counter, increment_counter, read_counts
 
 import chainps
 from chainps.torch import overwrite_server_rows, resume
+from chainps.torch.dense_layers.store import DenseStore
 from chainps.torch.server_tables import writes
 
 pytestmark = pytest.mark.usefixtures("configure_torch")
@@ -87,3 +90,20 @@ def test_numpy_view_of_a_dense_parameter_follows_other_workers(cluster, client, 
     view += 1
     client.sync()
     assert model.tables["weight"].pull([0]).item() == 6
+
+
+def test_interrupted_edit_of_a_dense_in_a_queue_is_applied_once(cluster, name, monkeypatch):
+    def interrupt_edit(*_):
+        monkeypatch.undo()
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(DenseStore, "_edit_tensors", interrupt_edit)
+    for _ in range(2):
+        with cluster.connect() as client, contextlib.suppress(KeyboardInterrupt):
+            model, layer = build_counter(client, name, True)
+            (queue := client.create_queue(name)).add_shards(["only"])
+            queue.seal()
+            for _ in queue.iterate_batches(lambda _, start_index: range(start_index, 1)):
+                increment_counter(model)
+                layer.weight.data.mul_(3)
+    assert read_counts(cluster, f"{name}.weight", 1) == [3]

@@ -18,7 +18,10 @@ pytest.importorskip("torch", minversion="2.6")
 import chainps
 from chainps.torch import Dense, Embedding, Optimizer, overwrite_server_rows
 
-requires_recent_torch = pytest.mark.skipif(torch.__version__ < "2.7", reason="its vmap and Dynamo raise")
+requires_recent_torch = pytest.mark.skipif(torch.__version__ < "2.7", reason="its vmap raises")
+compiles_parameter_subclass = pytest.mark.xfail(
+    torch.__version__ < "2.7", reason="its Dynamo traces no subclass of Parameter"
+)
 pytestmark = pytest.mark.usefixtures("configure_torch")
 
 
@@ -195,7 +198,7 @@ def test_flush_applies_its_timeout_to_a_deferred_write():
             signal_servers(signal.SIGCONT)
 
 
-@requires_recent_torch
+@compiles_parameter_subclass
 def test_forward_pass_that_reads_data_compiles_to_one_graph(client, name):
     model = build_trained_model(client, name)
     model.module.edit = lambda weight: weight.data.sum()
@@ -204,7 +207,7 @@ def test_forward_pass_that_reads_data_compiles_to_one_graph(client, name):
     assert read_stored_weight(model) == 2
 
 
-@requires_recent_torch
+@compiles_parameter_subclass
 def test_compiled_forward_pass_may_write_to_data_that_the_backward_pass_needs(client, name):
     class DecayingLayer(nn.Linear):
         def forward(self, inputs):

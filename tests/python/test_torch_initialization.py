@@ -284,3 +284,18 @@ def test_restart_may_limit_the_initial_norm_of_a_dense(cluster, name):
             Optimizer(model).step()
             weights = layer.weight.tolist()
     assert weights == [[3, 3]]
+
+
+@pytest.mark.parametrize("is_signal", [False, True])
+def test_exit_of_a_signal_handler_discards_an_unfinished_setup(cluster, client, name, run_script, is_signal):
+    source = """
+        import signal, sys, torch, chainps.torch
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+        with chainps.connect(sys.argv[1]) as client:
+            model = chainps.torch.Embedding(1, 1, client=client, name=sys.argv[2])
+            torch.nn.init.ones_(model.weight)
+            signal.raise_signal(signal.SIGTERM) if sys.argv[3] == "True" else sys.exit(0)
+    """
+    run_script(source, cluster.cluster_file, name, str(is_signal))
+    torch.nn.init.constant_((model := Embedding(1, 1, client=client, name=name)).weight, 5)
+    assert model(torch.tensor(0)).item() == (5 if is_signal else 1)

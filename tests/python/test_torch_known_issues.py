@@ -1,13 +1,15 @@
-"""Programs that still give a wrong model without an error. docs/known-issues.md lists them."""
+"""Programs that still give a wrong model without an error. journal/undecidable-mistakes.md tells why."""
 
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
-from job_support import COUNTER_OPTIONS, build_counter, crash_if, increment_counter, open_attempt, read_counts
+from job_support import COUNTER_OPTIONS, build_counter, crash_if, open_attempt, read_counts
+from test_job_releases import restore_cluster
 
 import chainps
-from chainps.torch import resume
+from chainps.torch import Embedding, resume
 
 pytestmark = pytest.mark.usefixtures("configure_torch")
 
@@ -54,3 +56,46 @@ def test_variable_that_run_once_sets_is_restored_or_refused(cluster, name):
             settings = {}
             resume(client, {}).run_once("configure", lambda settings=settings: settings.update(scale=2))
             assert settings == {"scale": 2}
+
+
+@mark_wrong_result("it makes the calls of an independent worker")
+def test_push_of_a_second_client_in_another_thread_is_applied_once_or_refused(cluster, name):
+    for has_crash in (True, False):
+        with allow_refusal(), open_attempt(cluster, name) as client, cluster.connect() as second_client:
+            table = second_client.create_table(name, 1, **COUNTER_OPTIONS)
+            for index in resume(client, {}).iterate_batches(range(2)):
+                client.push({})
+                with ThreadPoolExecutor() as executor:
+                    executor.submit(table.push, [index], [[-1]]).result()
+                crash_if(has_crash)
+            assert read_counts(cluster, name, 2) == [1, 1]
+
+
+@mark_wrong_result("it makes the calls of a restart")
+def test_new_experiment_under_the_name_of_a_saved_job_trains_or_is_refused(cluster, name):
+    for gradient in (-1, -10):
+        with allow_refusal(), cluster.connect(name) as client:
+            table = client.create_table(name, 1, **COUNTER_OPTIONS)
+            for _ in resume(client, {}).iterate_batches(range(1)):
+                table.push([0], [[gradient]])
+            assert table.pull([0]).item() >= -gradient
+
+
+@mark_wrong_result("version 0.2.0 has not recorded its writes")
+def test_job_that_version_0_2_saved_applies_or_refuses_a_write_after_its_last_push():
+    with restore_cluster("job_of_version_0_2") as cluster, cluster.connect("trainer-0") as client, allow_refusal():
+        model = Embedding(25, 1, client=client, name="counts")
+        for index in resume(client, {}, name="counts").iterate_batches(range(12)):
+            model.table.push([index], [[-1]])
+            if index == 6:  # The saved job has stopped here.
+                model.weight.data[24] = 1
+            model.table.push([12 + index], [[-1]])
+        assert model.weight[24].item() == 1
+
+
+@mark_wrong_result("version 0.2.0 has not recorded its setups")
+def test_new_write_in_the_first_setup_after_an_upgrade_is_applied_or_refused():
+    with restore_cluster("job_of_version_0_2") as cluster, cluster.connect("trainer-0") as client, allow_refusal():
+        model = Embedding(25, 1, client=client, name="counts")
+        model.weight.data.fill_(5)
+        assert model(torch.tensor(0)).item() == 5

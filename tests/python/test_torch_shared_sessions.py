@@ -130,7 +130,7 @@ def replace_invalid_gradient(anonymous_client, rank, name, stop_iteration):
     with connect_shared(anonymous_client, rank, name) as client:
         table = client.create_table(name, 1, chainps.SGD(1))
         for iteration, batch in enumerate(resume(client, {}, name=name).iterate_batches(range(BATCH_COUNT))):
-            with pytest.raises(chainps.InvalidArgumentError, match="the local ranks 1 have|in an earlier run"):
+            with pytest.raises(chainps.InvalidArgumentError, match=r"the local ranks 1 have|in an earlier run"):
                 table.push([batch], [[torch.nan if rank == 1 else -1]])
             table.push([batch], [[-1]])
             if iteration == stop_iteration:

@@ -677,6 +677,7 @@ class Job:
             self._gate.get_backup = weakref.ref(self._backup)
         self.is_repeat = (offsets.default if self.is_padding else window.applied_offset) > 0
         self._gate.skipped_replacements.clear()
+        self._gate.copies.clear()
         if self.is_repeat and not self.is_padding:
             client._mark_repeating_thread()
         is_masked = self.is_padding or trained_offset > 0

@@ -15,12 +15,14 @@ from chainps.table import Ids, Table
 from chainps.torch.dense_layers.write_log import WriteLog
 from chainps.torch.gradients.gradient import GradientRows
 from chainps.torch.jobs.gate import record_copy
+from chainps.torch.load_policy import is_overwriting_rows
 from chainps.torch.module import run_eagerly
 from chainps.torch.parameter import ServerParameter
 
 _METADATA = frozenset(
     ["grad", "requires_grad", "requires_grad_", "is_leaf", "shape", "size", "dim", "numel", "dtype", "device"]
 )
+_COPYING_FUNCTIONS = frozenset(["clone", "cpu", "to", "cat", "stack", "numpy", "__array__", "tolist"])
 _OPERATOR_METHODS = {"__iadd__": "add_", "__isub__": "sub_", "__imul__": "mul_", "__idiv__": "div_"}
 _OPERATOR_METHODS |= {"__itruediv__": "div_", "__setitem__": "copy_", "__set__": "copy_"}
 
@@ -163,6 +165,7 @@ class _WatchedAlias(torch.Tensor):
         return format(self._unwrap(), format_spec)
 
     def __deepcopy__(self, memo: dict[int, object]) -> torch.Tensor:
+        record_copy(self.parameter.table)
         values = self._unwrap().detach().clone()
         if isinstance(self, torch.nn.Parameter):  # `Parameter(alias)` keeps the class of its argument.
             return torch.nn.Parameter(values, self.requires_grad)
@@ -186,7 +189,7 @@ def _call_function(function: Any, args: Any, kwargs: Mapping[str, Any]) -> Any:
     for leaf in tree_leaves((args, kwargs)):
         if function.__name__ not in ("__get__", "detach") and (parameter := _find_parameter(leaf)) is not None:
             parameter.setup.admit_read()
-            if name in ("clone", "cpu", "to") or (name == "copy_" and leaf is not args[0]):
+            if name in _COPYING_FUNCTIONS or (name == "copy_" and leaf is not args[0]):
                 record_copy(parameter.table)
         if type(leaf) is StaleParameter:
             with torch._C._DisableFuncTorch():  # The transforms of torch.func would wrap the pull's tensors.
@@ -199,6 +202,10 @@ def _call_function(function: Any, args: Any, kwargs: Mapping[str, Any]) -> Any:
             if (parameter := _find_parameter(target)) is not None and _is_alias(target, parameter):
                 extent = _describe_extent(parameter, target, args[1] if function.__name__ == "__setitem__" else ...)
                 is_void = function.__name__ == "__set__" and _has_equal_values(target, args[1])
+                if function.__name__ in ("__set__", "set_") and _may_swap_data(parameter, args[1:]):
+                    is_void = False  # A repeated swap may assign the current values.
+                    if any(_is_alias(alias, parameter) for alias in list(parameter.aliases.values())):
+                        record_copy(parameter.table)  # Those keep the old values.
                 stack.enter_context(parameter.store.track_write(parameter.key, operator_name, extent, is_void=is_void))
         result = function(*args, **kwargs)
         return result if is_write else _watch_alias(result, source)
@@ -216,6 +223,12 @@ def _describe_extent(parameter: torch.Tensor, target: torch.Tensor, index: Any) 
     view = target.detach()[index]
     offset = view.storage_offset() - parameter.storage_offset()
     return None if view.numel() == parameter.numel() else (tuple(view.shape), view.stride(), offset)
+
+
+def _may_swap_data(parameter: DenseParameter, operands: Any) -> bool:
+    if not is_overwriting_rows() or parameter.table.client._get_push_window() is None:
+        return False
+    return not any(isinstance(operand, torch.Tensor) and _is_alias(operand, parameter) for operand in operands)
 
 
 def _has_equal_values(tensor: torch.Tensor, values: object) -> bool:

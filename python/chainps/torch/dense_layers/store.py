@@ -392,14 +392,21 @@ class DenseStore:
                 self._known_values |= self._pull_exact_values([key])
                 self._restore_tensor(key, self._known_values[key])
             address = self._get_data(key).data_ptr()
-            yield
-            if self.setup.is_proposing and self._get_data(key).data_ptr() != address:
-                with torch._C.DisableTorchFunctionSubclass():  # Skipping the write must not change its source.
-                    self.parameters[key].data = self._get_data(key).clone()
-            if is_void and self._client._get_push_window() is None:
-                self._known_values[key] = self._read_local(key)
-            else:
-                self._send_writes([key], operator_name)
+            try:
+                yield
+                if self.setup.is_proposing and self._get_data(key).data_ptr() != address:
+                    with torch._C.DisableTorchFunctionSubclass():  # Skipping the write must not change its source.
+                        self.parameters[key].data = self._get_data(key).clone()
+                if is_void and self._client._get_push_window() is None:
+                    self._known_values[key] = self._read_local(key)
+                else:
+                    self._send_writes([key], operator_name)
+            except BaseException:
+                # A later flush would send the write without its position, and the batch's repetition once more.
+                if not self.setup.is_proposing and self._client._get_push_window() and self._is_modified(key):
+                    self._updating_keys.add(key)
+                    self.parameters[key].__class__ = StaleParameter
+                raise
 
     def publish_writes(self, keys: Iterable[str] | None = None) -> None:
         """Sends the writes to the tensors `keys`, by default all, that no parameter has reported."""

@@ -165,6 +165,8 @@ class TableWeight(WeightView, ServerParameter):
         matrix = self.matrix
         if isinstance(values, WeightView) and values.matrix is matrix and values.is_contiguous():
             return  # As in `p.data -= update`.
+        if matrix.views:
+            record_copy(matrix.table)
         matrix.admit_write("copy_", None)
         if views := list(matrix.views.values()):
             old_matrix = ReplacedMatrix(matrix)
@@ -277,7 +279,7 @@ def _call_with_rows(operator: Operator, args: tuple[Any, ...], kwargs: dict[str,
             else:
                 if not is_loading():
                     matrix.admit_read()
-                    if operator.overloadpacket in (aten.clone, aten._to_copy, aten.copy_):
+                    if operator.overloadpacket in (aten.clone, aten._to_copy, aten.copy_, aten.cat, aten.stack):
                         record_copy(matrix.table)
                 rows = _convert_rows(matrix.read_rows(ids), matrix_views[0])
             for view in matrix_views:

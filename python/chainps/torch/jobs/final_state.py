@@ -4,6 +4,7 @@ import contextlib
 import weakref
 
 import torch
+from torch.utils.hooks import RemovableHandle
 
 from chainps.errors import InvalidArgumentError, NotFoundError
 from chainps.table import Table
@@ -12,6 +13,20 @@ from chainps.torch.jobs.state import compute_checksum, encode_state, get_state
 from chainps.torch.jobs.store import JobStore, record_load
 from chainps.torch.load_policy import find_loading_module, is_loading
 from chainps.torch.parameter import list_live_parameters, select_server_parameters
+
+# An exception may leave a load between the rows and the layers, and the program may still close its client normally.
+_unfinished_loads = weakref.WeakSet[torch.nn.Module]()
+_hook_handles = weakref.WeakKeyDictionary[torch.nn.Module, RemovableHandle]()
+
+
+def _finish_load(module: torch.nn.Module, _: object) -> None:
+    _unfinished_loads.discard(module)
+
+
+def _is_unfinished(module: torch.nn.Module | None) -> bool:
+    if module is not None and module not in _unfinished_loads and module in _hook_handles:
+        _hook_handles.pop(module).remove()
+    return module is not None and module in _unfinished_loads
 
 
 class FinalStateSaver:
@@ -35,13 +50,19 @@ class FinalStateSaver:
             return
         client, modules, save_count, saved_checksum = table.client, self._find_modules(table), self.save_count, None
 
+        if (loading_module := find_loading_module()) is not None:
+            if loading_module not in _hook_handles:
+                _hook_handles[loading_module] = loading_module.register_load_state_dict_post_hook(_finish_load)
+            _unfinished_loads.add(loading_module)
+        get_loading_module = (lambda: None) if loading_module is None else weakref.ref(loading_module)
+
         def save_modules() -> None:
             nonlocal saved_checksum
             is_final = any(name == self._job_name for _, name in get_gate(client).final_loads.values())
             is_open = store.table.client in client._job_sessions.values()  # A rollback closes it.
             if modules is None or not is_final or not is_open:
                 client._remove_deferred_write(self)
-            elif not is_loading():
+            elif not is_loading() and not _is_unfinished(get_loading_module()):
                 states = {key: get_state(module) for key, module in modules.items()}
                 if (checksum := compute_checksum(states)) != saved_checksum:
                     client._native.sync(None)  # A checkpoint that has the layers then also has the rows.

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from chainps import _native
-from chainps._push_window import STEPS_PER_PUSH
+from chainps._push_window import STEPS_PER_PUSH, PushWindow
 from chainps.client import Client
 from chainps.errors import ConflictError, UnsupportedOperationError
 from chainps.snapshot import JOB_PREFIX
@@ -55,6 +55,7 @@ class Gate:
     undone_modules: dict[str, weakref.WeakSet[object]] = dataclasses.field(default_factory=dict)
     # In the current batch: its job, its step plus the number of earlier pushes, and the table.
     skipped_replacements: set[tuple[str, int, str]] = dataclasses.field(default_factory=set)
+    copies: set[tuple[str, int, str]] = dataclasses.field(default_factory=set)  # Likewise, of a table's values.
     trained_table_ids: set[int] = dataclasses.field(default_factory=set)  # Of those that a job's batches push to.
     get_backup: Callable[[], _Backup | None] = lambda: None  # Of the job that has last begun a batch.
 
@@ -175,10 +176,7 @@ def admit_replacement(table: Table) -> None:
     """Call it before a load or a replacement. Refuses to undo a swap with values that were read during it."""
     if (window := table.client._get_push_window()) is None or window.is_padding or is_buffering(table.client):
         return
-    gate, key = (
-        get_gate(table.client),
-        (window.job_name, window.base_step + window.offset // STEPS_PER_PUSH, table.name),
-    )
+    gate, key = get_gate(table.client), _make_swap_key(table, window)
     if window.is_next_write_skipped(table.name):
         gate.skipped_replacements.add(key)
     elif key in gate.skipped_replacements and gate.job is not None and not gate.job.accepts_differences:
@@ -189,9 +187,27 @@ def admit_replacement(table: Table) -> None:
         )
 
 
+def admit_edit(table: Table) -> None:
+    """An edit that follows a copy may begin a swap too, as in sharpness-aware minimization."""
+    window, gate = table.client._get_push_window(), get_gate(table.client)
+    if (
+        window is not None
+        and window.is_next_write_skipped(table.name)
+        and (key := _make_swap_key(table, window)) in gate.copies
+    ):
+        gate.skipped_replacements.add(key)
+
+
+def _make_swap_key(table: Table, window: PushWindow) -> tuple[str, int, str]:
+    return window.job_name, window.base_step + window.offset // STEPS_PER_PUSH, table.name
+
+
 def record_copy(table: Table) -> None:
     """Call it when the program copies the values of `table`, as it does before a swap."""
-    if (backup := get_gate(table.client).get_backup()) is not None:
+    gate, window = get_gate(table.client), table.client._get_push_window()
+    if gate.job is not None and window is not None and window.applied_offset > 0:
+        gate.copies.add(_make_swap_key(table, window))
+    if (backup := gate.get_backup()) is not None:
         backup.record_copy(table)
 
 

@@ -156,7 +156,7 @@ class SwapBackup:
         self._copy_indices.clear()
 
     def _close_backup(self) -> None:
-        """`break` after a permanent overwrite looks like a caught error or an exit during a swap, so the backup stays."""
+        """The backup stays, because a caught error during a swap looks like `break` after a permanent overwrite."""
         if (header := self._header) is None or self._store is None or not _is_success(sys.exception()):
             return
         with contextlib.suppress(ClosedError):  # A later `resume` has taken over.

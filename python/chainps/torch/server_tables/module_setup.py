@@ -141,6 +141,8 @@ class ModuleSetup:
             self._check_later_write(table, operator_name, is_replacement=is_assignment and rows is None)
             if is_assignment and rows is None and operator_name != "reset_parameters":
                 job_gate.admit_replacement(table)
+            else:
+                job_gate.admit_edit(table)
             job_gate.back_up_values(table, is_replacement=is_assignment and rows is None)
         return False
 
