@@ -22,7 +22,8 @@ from chainps.torch.parameter import ServerParameter
 _METADATA = frozenset(
     ["grad", "requires_grad", "requires_grad_", "is_leaf", "shape", "size", "dim", "numel", "dtype", "device"]
 )
-_COPYING_FUNCTIONS = frozenset(["clone", "cpu", "to", "cat", "stack", "numpy", "__array__", "tolist"])
+# With `view`, because parameters_to_vector() concatenates views that are not watched.
+_COPYING_FUNCTIONS = frozenset(["clone", "cpu", "to", "cat", "stack", "view", "numpy", "__array__", "tolist"])
 _OPERATOR_METHODS = {"__iadd__": "add_", "__isub__": "sub_", "__imul__": "mul_", "__idiv__": "div_"}
 _OPERATOR_METHODS |= {"__itruediv__": "div_", "__setitem__": "copy_", "__set__": "copy_"}
 
