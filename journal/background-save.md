@@ -30,6 +30,20 @@ pushed Zipf ids of 1 KiB rows, and every row was checked. One run each, while bu
 | 4,000 rows without a pause: throughput, p99 | 203 MB/s, 45 ms | 200 MB/s, 38 ms |
 | Snapshot files per server | 0 | 2.6 GB |
 
-**What remains.**
-- After a restart, split, merge or move, the excess is unsaved until the disk has written it: about 115 s for 50 GB (calculated). The log says when.
-- A disk below 60 MB/s is never measured unless its server holds more than that threshold.
+**Later.** The threshold of 60 MB/s [lost models](bugs/slow-disk-was-never-measured.md), and is now 2.4 MB/s. A full disk [suspends the save](bugs/full-disk-stalled-background-save.md).
+
+**What remains.** After a restart, split, merge or move, the excess is unsaved until the disk has written it: about 115 s for 50 GB (calculated). `status` is not healthy meanwhile.
+
+| Option | Verdict |
+|---|---|
+| Hold pushes back until it has caught up | It saves nothing, because the earlier rows are as unsaved as the new ones, and it breaks the bound of 2 s. |
+| Keep the previous first writer's snapshot until the next is complete, and continue the files of a synced epoch or a split | It would close the window for planned changes. It needs an agreement between servers, and markers with several files per range. Not built. |
+| Three background copies | Only that covers a repair after a crash, at three times the writes. That is disk durability. |
+
+**What no design prevents.** A push that is acknowledged from memory reaches a disk only if time remains for the write. So these lose ranges with memory durability:
+
+- SIGKILL comes earlier than `--grace-period` says, on all members of a range. A Kubernetes node's shutdown sends the same SIGTERM as a pod's deletion, but may grant less time.
+  One node or zone is a tolerated failure. Syncing a range whose members all drain would cover more of these cases, though not a short notice. It was not built.
+- The disk is slower at the stop than when it was measured, as when many machines share a file server.
+- One of three members crashes, and the other two crash before their first snapshots. That is a third crash before the repair. The pair writes in opposite orders, so the window is
+  the time for half to two thirds of a server's rows: 16 to 21 s for 4 GB at 125 MB/s (calculated).

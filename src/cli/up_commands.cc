@@ -12,6 +12,7 @@
 #include "base/text.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "cli/server_stop.h"
 #include "cli/termination.h"
 #include "launcher/local_cluster.h"
 #include "os/file.h"
@@ -20,9 +21,7 @@
 namespace chainps {
 namespace {
 
-/// How long a checkpoint may delay the saves after any signal but a single SIGINT. `docker stop` sends SIGKILL after
-/// 10 s, and schedulers after about 30 s.
-constexpr Duration kSignalledCheckpointTimeout = 5s;
+constexpr std::string_view kGracePeriodPrefix = "--grace-period=";
 
 struct UpArguments {
   std::string data_directory;
@@ -71,15 +70,28 @@ void report_stop(const StopOutcome& outcome, bool prints_json = false) {
   throw_if_error(outcome.status);
 }
 
+/// Returns how long a checkpoint may delay the saves after any signal but a single SIGINT.
+///
+/// Invariant: it leaves the servers the three quarters of the grace period that their BackgroundSave relies on.
+Duration get_signalled_checkpoint_timeout(const LocalClusterOptions& options) {
+  Duration grace_period = kDefaultGracePeriod;
+  for (const std::string& argument : options.server_arguments) {
+    if (!argument.starts_with(kGracePeriodPrefix)) continue;
+    const Duration value = std::stol(argument.substr(kGracePeriodPrefix.size())) * 1s;
+    if (value != kUnlimitedGracePeriod) grace_period = std::min(grace_period, value);
+  }
+  return grace_period / 6;
+}
+
 /// The nodes may end with this process, so it does not exit before the model is saved or discarded.
-void stop_on_signal(LocalCluster& cluster, bool prints_json) {
+void stop_on_signal(LocalCluster& cluster, const UpArguments& arguments) {
+  const bool prints_json = arguments.prints_json;
+  const Duration checkpoint_timeout = get_signalled_checkpoint_timeout(arguments.options);
   std::optional<StopOutcome> outcome;
   while (!outcome) {
     const TerminationSignals signals;
     TimePoint deadline = TimePoint::max();
-    const auto start_countdown = [&] {
-      deadline = std::min(deadline, TimePoint::clock::now() + kSignalledCheckpointTimeout);
-    };
+    const auto start_countdown = [&] { deadline = std::min(deadline, TimePoint::clock::now() + checkpoint_timeout); };
     if (signals.wait_for_signal() != SIGINT) start_countdown();
     const auto is_urgent = [&] {
       if (signals.has_pending_signal()) start_countdown();
@@ -134,7 +146,7 @@ void run_detached(const UpArguments& arguments) {
   detach_process();
   const char ready = 0;
   if (write(writer, &ready, 1) != 1) throw_errno("cannot report that the cluster serves");
-  stop_on_signal(cluster, arguments.prints_json);
+  stop_on_signal(cluster, arguments);
 }
 
 void run_up(const UpArguments& arguments) {
@@ -142,7 +154,7 @@ void run_up(const UpArguments& arguments) {
     run_detached(arguments);
   } else {
     LocalCluster cluster = start_cluster(arguments);
-    stop_on_signal(cluster, arguments.prints_json);
+    stop_on_signal(cluster, arguments);
   }
 }
 
@@ -207,7 +219,7 @@ void add_up_commands(CLI::App& app) {
   add_disk_limit_option(up, options.disk_limit_bytes);
   up.add_option_function<uint32_t>(
         "--grace-period",
-        [&options](uint32_t time_s) { options.server_arguments = {fmt::format("--grace-period={}", time_s)}; },
+        [&options](uint32_t time_s) { options.server_arguments = {fmt::format("{}{}", kGracePeriodPrefix, time_s)}; },
         "Seconds between SIGTERM and SIGKILL, or 0 for no limit (default: 30)")
       ->type_name("N");
   up.add_flag("--shuffle-tokens", options.shuffles_tokens,

@@ -215,7 +215,7 @@ void ThreadedFileSystem::replace_file(const std::string& path, Buffer content,
   submit_job(
       path,
       [this, directory = find_directory(), path, content = std::move(content)] {
-        prepare_write(content.size());
+        if (reservation_ != nullptr && directory) reservation_->get_holder().prepare_replacement(content.size());
         directory ? directory->replace_file(get_file_name(path), content.get_bytes())
                   : write_content(write_file_atomically, path, content);
       },

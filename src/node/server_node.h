@@ -65,6 +65,7 @@ class ServerNode final : public ConnectionHandler, private LinkObserver {
   void restart_save();
   /// Reports an error of the whole data directory like a failed write of this thread.
   void record_write_error(const Status& status) { directory_.record_write_error(status); }
+  [[nodiscard]] bool has_write_error() const { return !directory_.get_write_error().empty(); }
   void set_missing_save_bytes(uint64_t byte_count) { missing_save_bytes_ = byte_count; }
   void set_late_save_bytes(uint64_t byte_count) { late_save_bytes_ = byte_count; }
   /// False during a restore. Only thread 0 knows it.

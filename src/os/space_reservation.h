@@ -19,6 +19,8 @@ class SpaceReservation {
     virtual void release_bytes(uint64_t byte_count) = 0;
     /// Call it just before each write to the data directory. Once the save has begun, it frees the space of that write.
     virtual void prepare_write(uint64_t byte_count) = 0;
+    /// The same for a small file that is replaced as a whole, such as the stop marker.
+    virtual void prepare_replacement(uint64_t byte_count) = 0;
   };
 
   SpaceReservation(dev_t device, Holder& holder) : device_(device), holder_(holder) {}

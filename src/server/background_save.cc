@@ -19,7 +19,7 @@ namespace {
 /// other servers add.
 constexpr double kFirstCopyTimeFraction = 0.6;
 /// Beyond this, a stop is taken to be late. The difference covers the growth until the next snapshots are complete.
-constexpr double kLateTimeFraction = 0.9;
+constexpr double kLateTimeFraction = 0.75;
 /// A disk is measured only if the first copies would not fit at this rate, in equal shares for at least so many
 /// servers.
 constexpr double kAssumedDiskBytesPerSecond = 40e6;
@@ -29,6 +29,9 @@ constexpr double kThreadSaveBytesPerSecond = 500e6;
 constexpr int kMaxDiskMeasurementCount = 3;
 constexpr Duration kDiskMeasurementInterval = 10s;
 constexpr Duration kDiskMeasurementDuration = 500ms;
+/// A second write error within this time suspends the save. A failed file is retried sooner.
+constexpr Duration kRepeatedErrorInterval = 5s;
+constexpr Duration kMinSuspensionDuration = 30s;
 /// Per thread. More would not finish sooner, and each buffers a step of its file.
 constexpr int kMaxIncompleteSnapshotCount = 4;
 
@@ -90,6 +93,7 @@ uint64_t schedule_snapshots(const ServerNode& node, ServerId server, uint64_t ex
 }  // namespace
 
 void FirstCopyDemand::add_thread(const ServerNode& node, ServerId server) {
+  has_write_error = has_write_error || node.has_write_error();
   for (const Replica* replica : list_thread_replicas(node)) {
     if (!holds_first_copy(*replica, server)) continue;
     const uint64_t byte_count = count_live_bytes(*replica->get_log());
@@ -141,19 +145,43 @@ uint64_t BackgroundSave::update_snapshots(LockedDirectory& directory, uint32_t s
         "writes the rest during training, and pushes may wait for the disk",
         demand.total_bytes, grace_period_ / 1s, budget_bytes, disk_bytes_per_s_ / server_count / 1e6);
   }
-  if (is_active_) {
-    uint64_t excess_bytes = subtract_or_zero(demand.unscheduled_bytes, budget_bytes);
-    run_on_threads_([&](const ServerNode& node) { excess_bytes = schedule_snapshots(node, server_.id, excess_bytes); });
-    log_state(demand, budget_bytes);
-  } else if (was_active) {
+  if (!is_active_) {
+    if (!was_active) return 0;
     write_log("the background save ends");
     is_behind_ = false;
-    run_on_threads_([](const ServerNode& node) {
-      for (Replica* replica : list_thread_replicas(node)) replica->discard_background_snapshot();
-    });
+    discard_snapshots();
+    return 0;
   }
+  if (!update_suspension(demand, directory.get_free_bytes() / server_count)) {
+    uint64_t excess_bytes = subtract_or_zero(demand.unscheduled_bytes, budget_bytes);
+    run_on_threads_([&](const ServerNode& node) { excess_bytes = schedule_snapshots(node, server_.id, excess_bytes); });
+  }
+  log_state(demand, budget_bytes);
   const double max_unsaved_bytes = static_cast<double>(budget_bytes) * kLateTimeFraction / kFirstCopyTimeFraction;
-  return is_active_ ? subtract_or_zero(demand.unsaved_bytes, static_cast<uint64_t>(max_unsaved_bytes)) : 0;
+  return subtract_or_zero(demand.unsaved_bytes, static_cast<uint64_t>(max_unsaved_bytes));
+}
+
+bool BackgroundSave::update_suspension(const FirstCopyDemand& demand, uint64_t free_bytes) {
+  const TimePoint now = TimePoint::clock::now();
+  if (resumption_time_) {
+    // The snapshots take their space from the ReserveFile, but they grow, and are replaced by new ones.
+    if (now < *resumption_time_ || free_bytes < demand.total_bytes) return true;
+    write_log("the background save resumes");
+    resumption_time_.reset();
+  }
+  if (!demand.has_write_error || demand.unscheduled_bytes == demand.total_bytes) return false;
+  const std::optional<TimePoint> previous_time = std::exchange(last_error_time_, now);
+  if (!previous_time || now - *previous_time > kRepeatedErrorInterval) return false;
+  write_error("the background save is suspended until its disk works and has {} free bytes", demand.total_bytes);
+  resumption_time_ = now + kMinSuspensionDuration;
+  discard_snapshots();
+  return true;
+}
+
+void BackgroundSave::discard_snapshots() {
+  run_on_threads_([](const ServerNode& node) {
+    for (Replica* replica : list_thread_replicas(node)) replica->discard_background_snapshot();
+  });
 }
 
 void BackgroundSave::log_state(const FirstCopyDemand& demand, uint64_t budget_bytes) {

@@ -15,6 +15,7 @@ struct FirstCopyDemand {
   uint64_t total_bytes = 0;
   uint64_t unscheduled_bytes = 0;  // Without a background snapshot.
   uint64_t unsaved_bytes = 0;      // Without a complete one.
+  bool has_write_error = false;
 
   /// Call it on the thread of `node`.
   void add_thread(const ServerNode& node, ServerId server);
@@ -25,6 +26,9 @@ struct FirstCopyDemand {
 /// Invariant: the first copies without a background snapshot fit in the grace period, at the disk's measured rate.
 /// Pushes to the others wait for the disk whenever it falls behind. A server whose first copies are small enough for
 /// even the slowest disk measures and writes nothing. See journal/background-save.md.
+///
+/// A disk that is full or fails would block those pushes for good, so it suspends the save, which is then reported
+/// late.
 class BackgroundSave {
  public:
   using NodeTask = std::function<void(const ServerNode&)>;
@@ -41,6 +45,9 @@ class BackgroundSave {
   [[nodiscard]] uint64_t compute_savable_bytes(double bytes_per_s) const;
   [[nodiscard]] uint64_t compute_measured_budget(uint32_t server_count) const;
   void measure_disk_if_due(LockedDirectory& directory, uint32_t server_count);
+  /// Returns whether the save is suspended.
+  bool update_suspension(const FirstCopyDemand& demand, uint64_t free_bytes);
+  void discard_snapshots();
   void log_state(const FirstCopyDemand& demand, uint64_t budget_bytes);
 
   ServerInfo server_;
@@ -49,6 +56,8 @@ class BackgroundSave {
   double disk_bytes_per_s_ = 0;  // The highest measurement, since other writers can only lower one.
   int measurement_count_ = 0;
   TimePoint next_measurement_time_;
+  std::optional<TimePoint> last_error_time_;
+  std::optional<TimePoint> resumption_time_;  // The earliest end of a suspension.
   bool is_active_ = false;
   bool is_behind_ = false;
 };

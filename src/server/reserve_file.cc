@@ -17,6 +17,8 @@ constexpr uint64_t kMaxReserveStepBytes = 16 * kMiB;
 constexpr Duration kMaxReserveGrowthDuration = 250ms;
 /// For partial blocks, metadata, and the writes of other threads.
 constexpr uint64_t kWriteMarginBytes = 256 * kKiB;
+constexpr uint64_t kMarkerReserveBytes = 128 * kKiB;
+constexpr uint64_t kMarkerMarginBytes = 8 * kKiB;
 
 }  // namespace
 
@@ -67,7 +69,7 @@ void ReserveFile::release_bytes(uint64_t byte_count) {
 }
 
 void ReserveFile::prepare_write(uint64_t byte_count) {
-  if (!is_saving_ || byte_count_ == 0) return;
+  if (!is_saving_ || byte_count_ <= kMarkerReserveBytes) return;
   const uint64_t free_bytes = directory_->get_free_bytes();
   const std::scoped_lock lock(mutex_);
   if (free_bytes < byte_count + kWriteMarginBytes) unused_bytes_ = 0;  // Another program has taken them.
@@ -77,7 +79,14 @@ void ReserveFile::prepare_write(uint64_t byte_count) {
   }
   // On a network file system, a truncation for each write would limit the rate of the save.
   unused_bytes_ = std::clamp<uint64_t>(byte_count_ / 64, 2 * kWriteMarginBytes, kMaxReserveStepBytes);
-  truncate_file(subtract_or_zero(byte_count_, byte_count + unused_bytes_));
+  const uint64_t available_bytes = subtract_or_zero(byte_count_, kMarkerReserveBytes);
+  truncate_file(byte_count_ - std::min(available_bytes, byte_count + unused_bytes_));
+}
+
+void ReserveFile::prepare_replacement(uint64_t byte_count) {
+  prepare_write(byte_count);
+  if (is_saving_ && directory_->get_free_bytes() < byte_count + kMarkerMarginBytes)
+    release_bytes(byte_count + kMarkerMarginBytes);
 }
 
 }  // namespace chainps

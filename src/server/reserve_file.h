@@ -14,6 +14,8 @@ namespace chainps {
 /// Invariant: the save takes that space in small steps, each just before it writes. A program that fills the disk
 /// during the save, such as a worker that saves its own state at the same signal, therefore gets at most one step.
 ///
+/// Invariant: only stop markers and maps get the last blocks. If the snapshots do not all fit, the finished ones count.
+///
 /// Thread-safe. Every method but the first three may block on the disk.
 class ReserveFile final : public SpaceReservation::Holder {
  public:
@@ -35,6 +37,7 @@ class ReserveFile final : public SpaceReservation::Holder {
   void resize_file(uint64_t byte_count);
   void release_bytes(uint64_t byte_count) override;
   void prepare_write(uint64_t byte_count) override;
+  void prepare_replacement(uint64_t byte_count) override;
 
  private:
   void truncate_file(uint64_t byte_count);

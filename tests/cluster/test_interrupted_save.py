@@ -63,11 +63,11 @@ def start_with_write_limit(cluster, monkeypatch, model_fraction, thread_count=1,
             table.assign(ids, np.ones((len(ids), DIM), np.float32))
 
 
-def restart_and_check_rows(cluster):
+def restart_and_check_rows(cluster, names=None):
     """Raises DataLossError if a range is reported lost."""
     cluster.resume_nodes(*cluster.managers)
     old_pids = {process.pid for process in cluster.processes.values()}
-    cluster.start_nodes(*cluster.servers)
+    cluster.start_nodes(*names or cluster.servers)
 
     def is_decided(status):
         new_servers = [server for server in status["servers"] if server["pid"] not in old_pids]
@@ -225,6 +225,57 @@ def test_status_reports_a_background_save_that_is_behind(namespace_cluster, monk
     wait_until(lambda: f"{name} could not save within its grace period" in cluster.run_command("status").stdout)
 
 
+@pytest.mark.large
+@pytest.mark.xfail(strict=True, reason="the previous first writer discards its snapshot", raises=chainps.DataLossError)
+def test_sigkill_before_the_background_save_of_a_new_server_loses_no_push(namespace_cluster, monkeypatch):
+    cluster = namespace_cluster
+    ids, flag_path = start_with_background_save(cluster, monkeypatch)
+    old_names = list(cluster.servers)
+    add_server_with_blocked_disk(cluster, monkeypatch)
+
+    def has_only_first_copies(name, status):
+        (server_id,) = (server["id"] for server in status["servers"] if server["name"] == name)
+        head_count = sum(entry["members"][0] == server_id for entry in status["ranges"])
+        return 0 < len(list(cluster.get_data_directory(name).glob("*.snapshot"))) <= head_count
+
+    def is_resized(status):
+        has_new_head = len({entry["members"][0] for entry in status["ranges"]}) == 4
+        return status["settled"] and has_new_head and all(has_only_first_copies(name, status) for name in old_names)
+
+    cluster.wait_for_status(is_resized)
+    cluster.pause_nodes(*cluster.managers)
+    flag_path.touch()
+    cluster.signal_nodes(signal.SIGTERM, *cluster.servers)
+    for name in old_names:
+        wait_until(lambda name=name: count_listed_snapshots(cluster.get_data_directory(name)) > 0)
+    cluster.kill_nodes(*cluster.servers)
+    cluster.resume_nodes(*cluster.managers)
+    cluster.start_nodes(*cluster.servers)
+    check_rows(cluster, ids[::20])
+
+
+def test_full_disk_suspends_a_background_save_instead_of_the_pushes(namespace_cluster, monkeypatch):
+    cluster = namespace_cluster
+    configure_disks(cluster, 300, "--checkpoint-interval=0", server_count=3)
+    add_server_arguments(cluster, "--grace-period=1")
+    cluster.start_nodes(*cluster.managers)
+    with monkeypatch.context() as patch:
+        set_disk_delays(patch, sync_delay_ms=250)
+        cluster.start_nodes(*cluster.servers)
+    cluster.wait_until_ready()
+    with chainps.connect(cluster.file) as client:
+        client.create_table("item", DIM)
+    assign_rows(cluster)
+    name = cluster.servers[0]
+    wait_until(lambda: "has caught up" in cluster.read_log(name).rpartition("the background save")[2])
+    fill_disk(cluster, name)
+    assign_rows(cluster, value=2)
+    cluster.wait_for_status(
+        lambda status: any(server["late_save_bytes"] for server in status["servers"] if server["name"] == name)
+    )
+    check_rows(cluster, value=2)
+
+
 @pytest.mark.xfail(strict=True, reason="the range was only in three memories", raises=chainps.DataLossError)
 def test_sigkill_during_a_drain_that_expects_more_time_loses_no_push(namespace_cluster):
     """A machine that shuts down may give its servers less than their --grace-period."""
@@ -232,16 +283,15 @@ def test_sigkill_during_a_drain_that_expects_more_time_loses_no_push(namespace_c
     configure_nodes(cluster, "--checkpoint-interval=0", servers=6, thread_count=1)
     add_server_arguments(cluster, "--grace-period=300")
     start_and_assign_rows(cluster)
-    names = cluster.get_chain()
+    status = wait_until_settled(cluster)
+    names = [server["name"] for server in status["servers"] if server["id"] in status["ranges"][0]["members"]]
     for name in names:
         cluster.network.limit_rate(name, 2)
     cluster.signal_nodes(signal.SIGTERM, *names)
     for name in names:
         wait_until(lambda name=name: "draining before the exit" in cluster.read_log(name))
     cluster.kill_nodes(*names)
-    cluster.start_nodes(*names)
-    cluster.wait_for_status(lambda status: status["healthy"] or any(entry["lost"] for entry in status["ranges"]))
-    check_rows(cluster)
+    restart_and_check_rows(cluster, names)
 
 
 def test_another_program_cannot_take_the_space_of_the_save(namespace_cluster):
@@ -283,7 +333,7 @@ def test_another_program_cannot_take_the_space_of_a_running_save(namespace_clust
     cluster.resume_nodes(*cluster.servers)
     for name in cluster.servers:
         with cluster.hosts[name].enter_namespaces():
-            wait_until(lambda name=name: count_listed_snapshots(cluster.get_data_directory(name)) >= 4)
+            wait_until(lambda name=name: count_listed_snapshots(cluster.get_data_directory(name)) >= 2)
     cluster.kill_nodes(*cluster.servers)
     cluster.resume_nodes(*cluster.managers)
     for name in cluster.servers:
@@ -330,3 +380,23 @@ def test_repair_uses_a_full_disk_and_status_reports_the_missing_space(namespace_
     cluster.hosts[full_name].run_command("rm", cluster.get_data_directory(full_name) / "filler")
     cluster.wait_for_status(lambda status: status["healthy"])
     check_rows(cluster)
+
+
+def test_save_that_does_not_fit_lists_its_finished_snapshots(namespace_cluster):
+    cluster = namespace_cluster
+    configure_disks(cluster, 120, server_count=4)
+    start_and_assign_rows(cluster)
+    wait_for_reserve_files(cluster, MODEL_BYTES * 3 // 4)
+    crashed_name, full_name = cluster.servers[:2]
+    fill_disk(cluster, full_name)
+    cluster.kill_nodes(crashed_name)
+    cluster.wait_for_status(
+        lambda status: (
+            any(server["missing_save_bytes"] for server in status["servers"])
+            and {len(entry["members"]) for entry in status["ranges"]} == {3}
+        )
+    )
+    cluster.pause_nodes(*cluster.managers)  # It would exit without saving once the others hold every range.
+    cluster.signal_nodes(signal.SIGINT, full_name)
+    with cluster.hosts[full_name].enter_namespaces():
+        wait_until(lambda: count_listed_snapshots(cluster.get_data_directory(full_name)) >= 2)

@@ -228,7 +228,8 @@ def test_up_and_down_ignore_an_unreadable_lost_and_found(cluster, node_directory
 def test_etcd_regains_its_quorum_after_the_launcher_was_killed(cluster):
     cluster.start("--threads", 1, ranges=3)
     push_row(cluster)
-    kill_processes(list_pids(b"up\0--detach\0--data-dir\0" + bytes(cluster.data_directory)))
+    (launcher_pid,) = list_pids(b"up\0--detach\0--data-dir\0" + bytes(cluster.data_directory))
+    kill_processes([launcher_pid])
     cluster.control_nodes("kill", "manager-0", "etcd-0", "etcd-1")
     for name in ("etcd-0", "etcd-1"):
         wait_until(lambda name=name: not list_pids(cluster.data_directory / "etcd" / name))

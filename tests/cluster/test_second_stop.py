@@ -6,7 +6,15 @@ import time
 import numpy as np
 import pytest
 from harness import TIMEOUT_S, list_servers
-from test_disk_limit import DIM, assign_rows, configure_nodes, set_cluster_key, start_and_create_table, stop_servers
+from test_disk_limit import (
+    DIM,
+    assign_rows,
+    check_rows,
+    configure_nodes,
+    set_cluster_key,
+    start_and_create_table,
+    stop_servers,
+)
 
 import chainps
 
@@ -105,7 +113,8 @@ def test_training_continues_after_a_restart_on_disks_for_one_save(namespace_clus
     cluster.start_nodes(*cluster.servers)
     with chainps.connect(cluster.file, "worker", timeout=10) as client:
         for part in np.array_split(np.arange(ROW_COUNT), 100):
-            client.get_table("item").assign(part, np.ones((len(part), DIMENSION), np.float32))
+            client.get_table("item").assign(part, np.full((len(part), DIMENSION), 2, np.float32))
+    check_rows(cluster, np.arange(ROW_COUNT), 2)
 
 
 @pytest.mark.xfail(strict=True, reason="the disk limit allows for no checkpoint", raises=chainps.TimeoutError)
@@ -121,10 +130,17 @@ def test_training_continues_after_two_restarts_without_periodic_checkpoints(name
     start_and_create_table(cluster)
     ids = np.arange(45_000)  # 95% of the memory limit.
     assign_rows(cluster, ids)
+
+    def has_checkpoint(status):
+        pids = {server["pid"] for server in status["servers"] if server["state"] == "serving"}
+        is_current = pids == {cluster.processes[name].pid for name in cluster.servers}
+        return is_current and status["healthy"] and not status["awaits_checkpoint"]
+
     for _ in range(2):
-        cluster.wait_for_status(lambda status: status["healthy"] and not status["awaits_checkpoint"])
+        cluster.wait_for_status(has_checkpoint)
         stop_servers(cluster, signal.SIGINT, cluster.servers)
         cluster.start_nodes(*cluster.servers)
     with chainps.connect(cluster.file, timeout=5) as client:
         for part in np.array_split(ids, 20):
             client.get_table("item").assign(part, np.full((len(part), DIM), 2, np.float32))
+    check_rows(cluster, ids, 2)

@@ -52,12 +52,18 @@ def test_lock_on_the_data_directory_does_not_block_the_stop(cluster, start_up):
     assert push_row(cluster) == 2
 
 
-@pytest.mark.parametrize("signals", [[signal.SIGTERM], [signal.SIGINT, signal.SIGINT]], ids=["SIGTERM", "two SIGINT"])
-def test_slow_checkpoint_does_not_hold_up_the_saves_of_a_signalled_up(cluster, start_up, fault_proxy, signals):
+@pytest.mark.parametrize(
+    ("signals", "grace_period_s"),
+    [([signal.SIGTERM], 30), ([signal.SIGINT, signal.SIGINT], 30), ([signal.SIGTERM], 1)],
+    ids=["SIGTERM", "two SIGINT", "short grace period"],
+)
+def test_slow_checkpoint_does_not_hold_up_the_saves_of_a_signalled_up(
+    cluster, start_up, fault_proxy, signals, grace_period_s
+):
     cluster.start(ranges=64)
     cluster.stop()
     set_key(cluster.file, "checkpoint_directory", f"{BUCKET_URL}/checkpoints")
-    up = start_up()
+    up = start_up(f"--grace-period={grace_period_s}")
     cluster.wait_for_status(lambda status: status["healthy"] and not status["awaits_checkpoint"])
     push_row(cluster)
     link, is_uploading, is_link_fast = threading.Lock(), threading.Event(), threading.Event()
@@ -71,6 +77,8 @@ def test_slow_checkpoint_does_not_hold_up_the_saves_of_a_signalled_up(cluster, s
     for signal_number in signals:
         up.send_signal(signal_number)
         assert is_uploading.wait(TIMEOUT_S)
+    if grace_period_s == 1:  # The checkpoint could then end within the 5 s of the default period.
+        threading.Timer(4, is_link_fast.set).start()
     assert json.loads(up.stdout.readline()) == {"event": "stopped", "checkpoint": None}
     assert up.wait(TIMEOUT_S) == 0
     is_link_fast.set()
