@@ -57,3 +57,16 @@ of a repeated fragment.
 
 The new schedules exposed an older livelock. A gateway let a worker's later large push reach the head first and take the turn. The earlier push waited for it, the head reported the
 worker, and the recovery led to the same order again.
+
+## An outage of etcd inside a merge (open)
+
+The managers and the members must agree whether a sealed range merges or resumes. Whoever decides that must be available, or the others block, as in any atomic commit.
+Three ways around that were examined on paper, and none was built:
+
+| Idea | Why it does not suffice |
+|---|---|
+| The members resume after a timeout | The merging map may have committed and reached only one of them, or a rebuild. That one would merge parts that lack the later pushes. |
+| The merging swap is conditional on an etcd lease | That bounds when it commits, but a member still cannot learn whether it has. |
+| The members merge by themselves once all have sealed, and etcd learns it later | This would work. But servers would then issue a map, and a failover during the seal would need a promise from a member, or evidence in the files if all have crashed. It changes failovers, rebuilds and the recovery of maps. |
+
+The interval is one report of each member and one swap, and only after servers were removed. `status` names the merge as the cause of the stall.

@@ -310,6 +310,14 @@ StatusResponse ManagerNode::get_status() const {
   if (!response.worker_refusal.empty() || publisher_.get_fence()) response.is_healthy = false;
   response.silent_etcd_endpoints = store_.list_silent_members();
   response.failures = publisher_.get_failure_history().build_summary(transport_.get_time());
+  for (const RangeConfig& range : get_map().ranges) {
+    if (!range.is_sealed || response.store_status.is_ok() ||
+        find_element(response.stalled_ranges, range.id, &StalledRange::range) != nullptr)
+      continue;
+    response.stalled_ranges.push_back(
+        {range.id, "it has paused for a merge, which cannot end until etcd is available"});
+    response.is_healthy = response.has_healthy_ranges = false;
+  }
   if (publisher_.get_fence()) {
     for (auto& stall : response.stalled_ranges) stall.reason = response.store_status.message;
   }

@@ -33,6 +33,13 @@ ServerStatus describe_server(const ServerView& server, Duration failure_timeout,
   return status;
 }
 
+/// A name would mean the process that has replaced the missing one.
+std::string format_server_ids(const std::vector<ServerId>& servers) {
+  std::string ids;
+  for (const ServerId server : servers) ids += fmt::format(" {:016x}", to_underlying(server));
+  return ids;
+}
+
 /// Returns an empty string unless `server` is heard, but is not admitted because others cannot connect to it.
 std::string describe_connection_fault(const ClusterMap& map, const ServerViews& servers, AdmissionCheck& admission,
                                       const ServerView& server, Duration failure_timeout, TimePoint now) {
@@ -104,13 +111,16 @@ std::string describe_wait_for_files(const ClusterMap& map, RangeConfig range, co
   if (plan.is_reading_files) return "the servers are reading their files of it";
   if (plan.rebuild) return "its files are ready; waiting for the managers to start the rebuild";
   const bool has_replica = !plan.missing_servers.empty();
-  if (!has_replica) plan.missing_servers = list_absent_writers(map, range);
+  const std::vector<ServerId> absent_writers = list_absent_writers(map, range);
+  if (!has_replica) plan.missing_servers = absent_writers;
   if (plan.missing_servers.empty()) {
     return "waiting for a server with readable files of it; see the servers' logs, or restore a checkpoint";
   }
   const bool is_stopped = std::ranges::all_of(plan.missing_servers, std::bind_front(&ClusterMap::is_stopped, &map));
+  const bool are_files_unreadable =
+      std::ranges::find_first_of(plan.missing_servers, absent_writers) == plan.missing_servers.end();
   return fmt::format("{} {}. If they are gone: {}",
-                     has_replica && map.durability == Durability::kDisk
+                     has_replica && (map.durability == Durability::kDisk || are_files_unreadable)
                          ? "the files that returned may be old; waiting for those of"
                      : is_stopped ? "stopped; start servers on the data directories of"
                                   : "no member is left; start servers on the data directories of",
@@ -149,16 +159,24 @@ std::string describe_stall(const ClusterMap& map, const RangeConfig& range, cons
     return fmt::format("no member is reachable; waiting for a former member or one of {}",
                        map.format_names(range.members));
   }
-  return fmt::format("too few reachable servers; waiting for a server to replace {}", map.format_names(failed));
+  std::string reason =
+      fmt::format("too few reachable servers; waiting for a server to replace {}", map.format_names(failed));
+  std::vector<ServerId> silent_servers = range.list_referenced_servers();
+  std::erase_if(silent_servers,
+                [&](ServerId server) { return map.find_server(server)->state != ServerState::kEvicted; });
+  const auto is_stopped = std::bind_front(&ClusterMap::may_have_stopped, &map);
+  if (map.durability == Durability::kDisk || silent_servers.empty() ||
+      std::ranges::any_of(range.list_referenced_servers(), is_stopped))
+    return reason;
+  return fmt::format(
+      "{}. One member cannot serve alone while {} may be running. If they have crashed: chainps remove{}", reason,
+      map.format_names(silent_servers), format_server_ids(silent_servers));
 }
 
 }  // namespace
 
 std::string format_removal_command(const std::vector<ServerId>& servers) {
-  std::string command = "chainps remove --accept-data-loss";
-  // A name would mean the process that has replaced the missing one.
-  for (const ServerId server : servers) command += fmt::format(" {:016x}", to_underlying(server));
-  return command;
+  return "chainps remove --accept-data-loss" + format_server_ids(servers);
 }
 
 bool needs_checkpoint(const ClusterMap& map, MapVersion checkpoint_map_version) {

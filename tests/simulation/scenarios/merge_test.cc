@@ -126,6 +126,8 @@ TEST(Merge, TrainingContinuesWhileTheStoreIsUnavailable) {
         const Call& call = worker.push({scenario.create_row()});
         scenario.scheduler.run_for(5s);
         EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(call.status.has_value()), "has_value");
+        const StatusResponse status = scenario.cluster.get_manager(0).node.get_status();
+        EXPECT_NE(status.stalled_ranges.at(0).reason.find("paused for a merge"), std::string::npos);
         scenario.cluster.get_store().is_available = true;
         scenario.wait_for_success(call);
         wait_for_merge(scenario);

@@ -168,6 +168,22 @@ TEST(SyncedEpoch, ASoleMemberAfterFalseVerdictsMayCrash) {
   });
 }
 
+TEST(SyncedEpoch, TheSurvivorOfTwoPowerLossesServesAfterTheRemovalThatStatusAdvises) {
+  run_scenario(kOneChainOptions, [](Scenario& scenario) {
+    const std::array dead_servers = {&scenario.get_member(kHead), &scenario.get_member(kTail)};
+    for (SimulatedServer* server : dead_servers) server->crash(CrashKind::kPowerLoss);
+    scenario.train_for(5s);
+    const std::string reason = scenario.cluster.get_manager(0).node.get_status().stalled_ranges.at(0).reason;
+    const std::string command = reason.substr(reason.find("chainps remove"));
+    for (const SimulatedServer* server : dead_servers) {
+      EXPECT_NE(command.find(fmt::format("{:016x}", to_underlying(server->info.id))), std::string::npos) << reason;
+      request_server_action(scenario, ServerAction::kRemove, *server);
+      scenario.train_for(300ms);
+    }
+    push_new_row(scenario);
+  });
+}
+
 TEST(SyncedEpoch, OneEmptyOrOldDirectoryLosesNothing) {
   for (const bool is_empty : {false, true}) {
     run_scenario(kOneChainOptions, [&](Scenario& scenario) {
