@@ -322,7 +322,7 @@ def test_another_program_cannot_take_the_space_of_a_running_save(namespace_clust
     with chainps.connect(cluster.file) as client:
         client.create_table("item", DIM)
     assign_rows(cluster)
-    wait_for_reserve_files(cluster, MODEL_BYTES)
+    wait_for_reserve_files(cluster, MODEL_BYTES * 1.04)  # With the margin for the step that the other program may get.
     cluster.pause_nodes(*cluster.managers)  # The last two servers would otherwise begin to sync.
     for name in cluster.servers:
         cluster.signal_nodes(signal.SIGINT, name)
@@ -333,7 +333,7 @@ def test_another_program_cannot_take_the_space_of_a_running_save(namespace_clust
     cluster.resume_nodes(*cluster.servers)
     for name in cluster.servers:
         with cluster.hosts[name].enter_namespaces():
-            wait_until(lambda name=name: count_listed_snapshots(cluster.get_data_directory(name)) >= 2)
+            wait_until(lambda name=name: count_listed_snapshots(cluster.get_data_directory(name)) >= 4)
     cluster.kill_nodes(*cluster.servers)
     cluster.resume_nodes(*cluster.managers)
     for name in cluster.servers:

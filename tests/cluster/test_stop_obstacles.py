@@ -76,7 +76,7 @@ def test_slow_checkpoint_does_not_hold_up_the_saves_of_a_signalled_up(
     fault_proxy.intercept = delay_request
     for signal_number in signals:
         up.send_signal(signal_number)
-        assert is_uploading.wait(TIMEOUT_S)
+        assert grace_period_s == 1 or is_uploading.wait(TIMEOUT_S)  # So short a checkpoint may upload nothing.
     if grace_period_s == 1:  # The checkpoint could then end within the 5 s of the default period.
         threading.Timer(4, is_link_fast.set).start()
     assert json.loads(up.stdout.readline()) == {"event": "stopped", "checkpoint": None}
