@@ -84,7 +84,35 @@ void ClientRegistry::publish_event(ClientId client, bool is_connected) {
   siblings_.broadcast_event(event);
 }
 
+void ClientRegistry::report_queue_delay(ClientId client, Duration delay) {
+  const auto found = server_clients_.find(client);
+  if (found == server_clients_.end() || found->second.protocol_version >= kAnnouncementVersion) return;
+  const ServerClient& record = found->second;
+  if (transport_.get_time() < record.next_queue_report_time && delay < record.queue_delay + kQueueNoticeInterval)
+    return;
+  apply_queue_delay(client, delay);
+  siblings_.broadcast_event({.client = client, .thread_index = thread_index_, .queue_delay = delay});
+}
+
+void ClientRegistry::apply_queue_delay(ClientId id, Duration delay) {
+  const auto found = server_clients_.find(id);
+  if (found == server_clients_.end()) return;
+  ServerClient& client = found->second;
+  const TimePoint now = transport_.get_time();
+  client.next_queue_report_time = now + kQueueNoticeInterval / 2;
+  // The client keeps only the last report, and its fragments on other ranges may have waited longer.
+  if (delay >= client.queue_delay || now >= client.queue_delay_deadline) {
+    client.queue_delay = delay;
+    client.queue_delay_deadline = now + 2 * kQueueNoticeInterval;
+  }
+  if (!is_connected(id)) return;
+  // The client multiplies the backlog by the length of the chain, and trusts the report for that long.
+  const Duration backlog = std::max(client.queue_delay, kQueueNoticeInterval) / 2;
+  transport_.send_frame(get_connections(id).front(), encode_message(MapNotice{.link_backlog = backlog}));
+}
+
 void ClientRegistry::apply_event(const ClientEvent& event) {
+  if (event.queue_delay) return apply_queue_delay(event.client, *event.queue_delay);
   ServerClient& client = server_clients_[event.client];
   auto& indexes = client.thread_indexes;
   indexes.erase(std::ranges::remove(indexes, event.thread_index).begin(), indexes.end());

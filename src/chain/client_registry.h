@@ -49,6 +49,9 @@ class ClientRegistry {
   [[nodiscard]] std::optional<uint32_t> find_thread(ClientId client) const;
   /// Returns 0 unless `client` is connected to some thread of this server.
   [[nodiscard]] uint32_t get_protocol_version(ClientId client) const;
+  /// Call it at least every kQueueNoticeInterval while a fragment waits. A client of protocol version 4 ignores the
+  /// notices of a queue, but sends no duplicates while a server reports a backlog that explains the `delay` so far.
+  void report_queue_delay(ClientId client, Duration delay);
   /// Returns the unconnected clients whose requests have come through a gateway since the previous call.
   boost::unordered_flat_set<ClientId> take_relayed_clients();
   /// Whether `client` has sent a frame within kOwnerSilenceTimeout, as the RetryBudget scales it, on a connection to
@@ -125,6 +128,9 @@ class ClientRegistry {
     boost::container::small_vector<uint32_t, 2> thread_indexes;
     TimePoint last_activity_time;  // As far as the other threads have reported it.
     uint32_t protocol_version = 0;
+    Duration queue_delay{};  // The longest that was reported lately.
+    TimePoint queue_delay_deadline = TimePoint::min();
+    TimePoint next_queue_report_time = TimePoint::min();
   };
 
   [[nodiscard]] bool is_in_shed_share(ClientId client) const;
@@ -133,6 +139,7 @@ class ClientRegistry {
   bool is_backlog_excessive(size_t queued_bytes);
   bool exceeds_total_limit(size_t factor);
   void publish_event(ClientId client, bool is_connected);
+  void apply_queue_delay(ClientId id, Duration delay);
   void erase_client(ClientId client);
   void stretch_timeouts(ConnectionId new_connection);
 

@@ -41,9 +41,12 @@ PushQueue::Limits DiskAdmission::compute_queue_limits(uint64_t memory_bytes, uin
   disk_bytes = std::min(disk_bytes, kMaxBytes);
   const uint64_t in_flight_bytes =
       std::max(static_cast<uint64_t>(weight_ * kServerInFlightBytes), kMinRangeInFlightBytes);
+  const uint64_t overtaking_bytes = std::min(memory_bytes + memory_bytes / 4, disk_bytes);
+  const uint64_t unused_disk_bytes = disk_bytes < kMaxBytes ? disk_bytes - overtaking_bytes : kMaxBytes;
   return {.new_push_bytes = std::min(memory_bytes - memory_bytes / 2, disk_bytes),
           .pending_bytes = std::min(memory_bytes, disk_bytes),
-          .overtaking_bytes = std::min(memory_bytes + memory_bytes / 4, disk_bytes),
+          .overtaking_bytes = overtaking_bytes,
+          .bypass_bytes = std::min({memory_bytes, in_flight_bytes, unused_disk_bytes}),
           .preemption_bytes = std::min(get_memory_share().push_bytes / 2, 2 * disk_bytes),
           .push_bytes = get_memory_share().push_bytes,
           .in_flight_bytes = std::min<uint64_t>(in_flight_bytes, server_.limits.retained_bytes),
@@ -78,11 +81,15 @@ void DiskAdmission::submit_request(Buffer request) {
   if (request_class == RequestClass::kLargeFragment) return large_queue_.submit_fragment(std::move(request));
   if (header.operation == Operation::kStage && !has_disk_space(header))
     return replies_.refuse_request(request, {ReplyCode::kRetry});
-  if (request_class == RequestClass::kSmallFragment) return small_queue_.submit_fragment(std::move(request));
-  next_stage_.submit_request(std::move(request));
+  if (request_class != RequestClass::kSmallFragment) return next_stage_.submit_request(std::move(request));
+  if (unordered_queue_.is_empty() && small_queue_.can_skip_queue(request))
+    return next_stage_.submit_request(std::move(request));
+  if (unordered_queue_.is_unordered(header)) return unordered_queue_.submit_fragment(std::move(request));
+  small_queue_.submit_fragment(std::move(request));
 }
 
 void DiskAdmission::refuse_waiting_fragments() {
+  unordered_queue_.refuse_waiting_fragments();
   small_queue_.refuse_waiting_fragments();
   large_queue_.refuse_waiting_fragments();
 }
@@ -90,6 +97,7 @@ void DiskAdmission::refuse_waiting_fragments() {
 void DiskAdmission::handle_tick() {
   weight_ = server_.account.get_weight(replies_.get_arc());
   own_share_ = server_.account.get_range_share(replies_.get_arc());
+  bypass_.handle_tick();
   small_queue_.handle_tick();
   large_queue_.handle_tick();
 }

@@ -5,6 +5,7 @@
 
 #include "chain/push_limit.h"
 #include "chain/push_queue.h"
+#include "chain/unordered_fragment_queue.h"
 
 namespace chainps {
 
@@ -20,9 +21,9 @@ class DiskAdmission {
         log_(log),
         replies_(replies),
         next_stage_(next_stage),
-        small_queue_(server, log, replies, next_stage, RequestClass::kSmallFragment,
+        small_queue_(server, log, replies, next_stage, bypass_, RequestClass::kSmallFragment,
                      [this] { return compute_queue_limits(get_memory_share().pending_bytes, kNoLimit); }),
-        large_queue_(server, log, replies, next_stage, RequestClass::kLargeFragment,
+        large_queue_(server, log, replies, next_stage, bypass_, RequestClass::kLargeFragment,
                      [this] { return compute_queue_limits(get_large_push_share(), get_disk_limit()); }) {}
 
   /// Head only, after SYNC. Passes the valid `request` to the next stage or answers RETRY, now or later.
@@ -54,8 +55,10 @@ class DiskAdmission {
   double weight_ = server_.account.get_weight(replies_.get_arc());
   MemoryShare own_share_ = server_.account.get_range_share(replies_.get_arc());
   PushLimit downstream_limit_;
+  QueueBypass bypass_{server_.transport, log_};
   PushQueue small_queue_;
   PushQueue large_queue_;
+  UnorderedFragmentQueue unordered_queue_{server_, log_, replies_, bypass_, small_queue_};
 };
 
 }  // namespace chainps

@@ -22,13 +22,13 @@ constexpr Duration kFencedPreemptionTimeout = 10s;
 constexpr Duration kUnknownStartTime = Duration::max();
 /// A client learns of a start time that is later than that of its push by more than this.
 constexpr Duration kToleratedClockSkew = 100ms;
-constexpr Duration kAdmissionPollInterval = 1ms;
-/// From this protocol version on, a client answers kLaterPush by stating the start times of its small pushes.
-constexpr uint32_t kOrderedFragmentVersion = 5;
+/// Heads may order a push with an estimated start time differently. Then no older push waits, and yet one must yield.
+constexpr Duration kUncertainOrderTimeout = 3s;
 /// The notices that a fragment waits precede the timeouts after which its client would send it again.
 constexpr Duration kFirstNoticeDelay = 200ms;
 /// How long the space for a discarded fragment stays reserved after its request.
 constexpr Duration kReservationTimeout = 1s;
+constexpr Duration kMaxReservationTimeout = 5s;
 /// The header of a discarded fragment takes a quarter of this.
 constexpr uint64_t kWaitingBytesPerHeader = kKiB;
 constexpr uint64_t kMinDiscardedCount = 512;
@@ -51,18 +51,26 @@ uint64_t PushQueue::get_in_flight_bytes() const {
          next_stage_.get_deferred_bytes();
 }
 
-uint64_t PushQueue::get_pending_bytes() const {
+uint64_t PushQueue::get_held_bytes() const {
   const SessionTable& sessions = log_.get_state().sessions;
   const bool is_small = request_class_ == RequestClass::kSmallFragment;
   return get_in_flight_bytes() + (is_small ? sessions.get_staged_bytes(request_class_) : sessions.get_staged_bytes());
 }
 
-namespace {
+uint64_t PushQueue::get_pending_bytes() const {
+  const bool is_small = request_class_ == RequestClass::kSmallFragment;
+  const uint64_t held_bytes = get_held_bytes();
+  const uint64_t bypass_bytes =
+      bypass_.get_bytes(RequestClass::kSmallFragment) + (is_small ? 0 : bypass_.get_bytes(request_class_));
+  return held_bytes - std::min(held_bytes, bypass_bytes);
+}
 
 bool is_pipelined_fragment(const RangeLog& log, const RequestHeader& fragment) {
   return fragment.sequence > fragment.commit.sequence + 1 &&
          fragment.sequence > log.get_state().sessions.get_commit(fragment.worker).sequence + 1;
 }
+
+namespace {
 
 // Invariant: pipelined pushes leave a part of `new_push_bytes` free. Those of a worker on a slow link stay staged for
 // long, and would otherwise make every other worker's small push wait for that link.
@@ -77,9 +85,9 @@ PushQueue::Limits select_fragment_limits(const RangeLog& log, const Buffer& frag
 
 }  // namespace
 
-void PushQueue::submit_fragment(Buffer fragment) {
+bool PushQueue::can_skip_queue(const Buffer& fragment) const {
   const Limits limits = compute_limits_();
-  const RequestHeader header = get_header<RequestHeader>(fragment);
+  const auto& header = get_header<RequestHeader>(fragment);
   const bool is_idle = waiting_.empty() && discarded_.empty() && requested_.empty();
   const bool has_room = get_pending_bytes() < select_fragment_limits(log_, fragment, limits).new_push_bytes &&
                         get_in_flight_bytes() < limits.in_flight_bytes;
@@ -87,28 +95,38 @@ void PushQueue::submit_fragment(Buffer fragment) {
   const bool may_pass = request_class_ == RequestClass::kSmallFragment && !is_pipelined_fragment(log_, header) &&
                         !waiting_.empty() &&
                         is_pipelined_fragment(log_, get_header<RequestHeader>(waiting_.begin()->second.frame));
-  if (has_room && (may_pass || (is_idle && !header.get_push_start_time())))
-    return next_stage_.submit_request(std::move(fragment));
-  if (header.get_push_start_time()) {
-    add_waiting_fragment(std::move(fragment), limits);
-    return admit_waiting_fragments(limits);
+  return has_room && (may_pass || (is_idle && !header.get_push_start_time()));
+}
+
+void PushQueue::submit_fragment(Buffer fragment) {
+  if (can_skip_queue(fragment)) return next_stage_.submit_request(std::move(fragment));
+  if (const auto& header = get_header<RequestHeader>(fragment); !header.get_push_start_time()) {
+    // A push without a start time precedes all others, so its client is told to state one from now on.
+    record_probe("fragment_without_start_time_waits");
+    replies_.report_later_push(header, latest_start_time_);
+    deliver_commit(header);
   }
-  // An earlier client never states a start time for a small fragment, and without an order by age the queues would
-  // advance only by aborts. Its oldest push is therefore always admitted, and its later ones are refused.
-  if (request_class_ == RequestClass::kSmallFragment &&
-      server_.clients.get_protocol_version(header.client) < kOrderedFragmentVersion) {
-    if (header.sequence > header.commit.sequence + 1) return replies_.refuse_request(fragment, {ReplyCode::kRetry});
-    return next_stage_.submit_request(std::move(fragment));
+  queue_fragment(std::move(fragment));
+}
+
+void PushQueue::queue_fragment(Buffer fragment, std::optional<Duration> estimated_start_time) {
+  const Limits limits = compute_limits_();
+  const TimePoint now = server_.transport.get_time();
+  const auto& header = get_header<RequestHeader>(fragment);
+  const FragmentKey key = get_fragment_key(header, estimated_start_time);
+  record_arrival(fragment, key, limits);
+  prepare_insertion(header, key);
+  if ((has_waiting_fragments() || !requested_.empty()) && is_bypass_open(limits) &&
+      bypass_.get_reserved_bytes(request_class_) < compute_bypass_limit(header, limits)) {
+    return bypass_queue(std::move(fragment));
   }
-  // A push without a start time precedes all others, so its client is told to state one from now on.
-  record_probe("fragment_without_start_time_waits");
-  replies_.report_later_push(header, latest_start_time_);
-  deliver_commit(header);
-  add_waiting_fragment(std::move(fragment), limits);
+  const size_t byte_count = fragment.size();
+  waiting_bytes_ += byte_count;
+  waiting_[key] = {std::move(fragment), byte_count, now, now + kFirstNoticeDelay};
+  discard_excess_fragments(limits);
   admit_waiting_fragments(limits);
 }
 
-// The client relies on such a fragment to carry its commit, which may free the memory that the fragment waits for.
 void PushQueue::deliver_commit(const RequestHeader& fragment) {
   if (log_.get_state().sessions.get_commit(fragment.worker).sequence >= fragment.commit.sequence) return;
   next_stage_.submit_request(allocate_frame(RequestHeader{.range = fragment.range,
@@ -132,17 +150,25 @@ void PushQueue::submit_announcement(const Buffer& announcement) {
     }
   }
   if (!header.get_push_start_time()) deliver_commit(header);
-  prepare_insertion(header);
-  discarded_[key] = {announcement.compact(), get_fragment_bytes(announcement),
-                     server_.transport.get_time() + kQueueNoticeInterval};
+  record_arrival(announcement, key, compute_limits_());
+  queue_header(announcement, get_fragment_bytes(announcement));
+}
+
+void PushQueue::queue_header(const Buffer& header, size_t byte_count, std::optional<Duration> estimated_start_time) {
+  const FragmentKey key = get_fragment_key(get_header<RequestHeader>(header), estimated_start_time);
+  prepare_insertion(get_header<RequestHeader>(header), key);
+  discarded_[key] = {header.compact(), byte_count, server_.transport.get_time()};
   const Limits limits = compute_limits_();
   admit_waiting_fragments(limits);
   discard_excess_fragments(limits);
-  if (discarded_.contains(key)) report_deferral(announcement);
+  if (const auto position = discarded_.find(key); position != discarded_.end())
+    report_wait(position->second, /*is_discarded=*/true);
 }
 
-PushQueue::FragmentKey PushQueue::get_fragment_key(const RequestHeader& fragment) {
-  return {{fragment.get_push_start_time().value_or(Duration{}), fragment.worker, fragment.sequence},
+PushQueue::FragmentKey PushQueue::get_fragment_key(const RequestHeader& fragment,
+                                                   std::optional<Duration> estimated_start_time) {
+  const Duration start_time = estimated_start_time.value_or(fragment.get_push_start_time().value_or(Duration{}));
+  return {{start_time, fragment.worker, fragment.sequence, estimated_start_time.has_value()},
           fragment.fragment_index,
           fragment.arc};
 }
@@ -152,34 +178,29 @@ bool PushQueue::supports_announcements(const Buffer& fragment) const {
          server_.clients.get_protocol_version(get_header<RequestHeader>(fragment).client) >= kAnnouncementVersion;
 }
 
-void PushQueue::report_deferral(const Buffer& fragment) const {
-  if (supports_announcements(fragment)) return replies_.refuse_request(fragment, {ReplyCode::kDeferred});
-  replies_.report_later_push(get_header<RequestHeader>(fragment), latest_start_time_);
+void PushQueue::report_wait(QueuedFragment& fragment, bool is_discarded) const {
+  const TimePoint now = server_.transport.get_time();
+  fragment.notice_time = now + kQueueNoticeInterval;
+  const auto& header = get_header<RequestHeader>(fragment.frame);
+  server_.clients.report_queue_delay(header.client, now - fragment.start_time);
+  if (is_discarded && supports_announcements(fragment.frame))
+    return replies_.refuse_request(fragment.frame, {ReplyCode::kDeferred});
+  replies_.report_later_push(header, latest_start_time_);
 }
 
-void PushQueue::prepare_insertion(const RequestHeader& header) {
+void PushQueue::prepare_insertion(const RequestHeader& header, const FragmentKey& key) {
   if (const std::optional<Duration> start_time = header.get_push_start_time()) {
     latest_start_time_ = std::max(latest_start_time_, *start_time);
     if (latest_start_time_ - *start_time > kToleratedClockSkew) replies_.report_later_push(header, latest_start_time_);
   }
-  const FragmentKey key = get_fragment_key(header);
   for (Fragments* fragments : {&waiting_, &discarded_, &requested_}) {
     const auto position = fragments->find(key);
-    const Buffer replaced = position != fragments->end() ? take_fragment(*fragments, position) : Buffer{};
-    if (replaced.empty()) continue;
+    if (position == fragments->end()) continue;
+    const Buffer replaced = take_fragment(*fragments, position);
     const auto& other = get_header<RequestHeader>(replaced);
     const bool is_same_request = other.client == header.client && other.request_id == header.request_id;
-    if (!is_same_request) replies_.refuse_request(replaced, {ReplyCode::kRetry});
+    if (!is_same_request && fragments != &requested_) replies_.refuse_request(replaced, {ReplyCode::kRetry});
   }
-}
-
-void PushQueue::add_waiting_fragment(Buffer fragment, const Limits& limits) {
-  prepare_insertion(get_header<RequestHeader>(fragment));
-  const FragmentKey key = get_fragment_key(get_header<RequestHeader>(fragment));
-  const size_t byte_count = fragment.size();
-  waiting_bytes_ += byte_count;
-  waiting_[key] = {std::move(fragment), byte_count, server_.transport.get_time() + kFirstNoticeDelay};
-  discard_excess_fragments(limits);
 }
 
 Buffer PushQueue::take_fragment(Fragments& fragments, Fragments::iterator position) {
@@ -198,8 +219,7 @@ void PushQueue::discard_excess_fragments(const Limits& limits) {
     auto node = waiting_.extract(position);
     waiting_bytes_ -= node.mapped().byte_count;
     node.mapped().frame = node.mapped().frame.slice(0, sizeof(RequestHeader)).compact();
-    report_deferral(node.mapped().frame);
-    node.mapped().deadline = server_.transport.get_time() + kQueueNoticeInterval;
+    report_wait(node.mapped(), /*is_discarded=*/true);
     discarded_.insert(std::move(node));
   }
   // The headers take memory too.
@@ -230,8 +250,13 @@ void PushQueue::request_discarded_fragments(const Limits& limits) {
     if (!has_turn) position = discarded_.begin();
     // Invariant: the fragments that fill the queue never keep out one that they wait for.
     const bool is_awaited = has_turn || waiting_.empty() || position->first < waiting_.begin()->first;
+    // The youngest leaves space for the next fragments of older pushes, each of which would otherwise displace it.
+    const auto precedes_position = [&](const Fragments& fragments) {
+      return fragments.empty() || fragments.rbegin()->first < position->first;
+    };
+    const bool is_youngest = !is_awaited && precedes_position(waiting_) && precedes_position(requested_);
     const auto has_space = [&](uint64_t byte_count) {
-      return byte_count + position->second.byte_count <= limits.waiting_bytes;
+      return byte_count + position->second.byte_count <= limits.waiting_bytes / (is_youngest ? 2 : 1);
     };
     if (!has_space(waiting_bytes_) && !(is_awaited && requested_.empty())) {
       if (waiting_.empty() || waiting_.rbegin()->first < position->first) return;
@@ -239,13 +264,17 @@ void PushQueue::request_discarded_fragments(const Limits& limits) {
       const uint64_t requested_bytes = count_bytes_before(requested_, {{Duration::max()}}, limits.waiting_bytes);
       if (!has_space(requested_bytes + count_bytes_before(waiting_, position->first, limits.waiting_bytes))) return;
     }
-    auto node = discarded_.extract(position);
-    const Buffer frame = std::exchange(node.mapped().frame, {});
-    replies_.refuse_request(frame, {supports_announcements(frame) ? ReplyCode::kSendFragment : ReplyCode::kRetry});
-    node.mapped().deadline = server_.transport.get_time() + kReservationTimeout;
-    waiting_bytes_ += node.mapped().byte_count;
-    requested_.insert(std::move(node));
+    request_fragment(position);
   }
+}
+
+void PushQueue::request_fragment(Fragments::iterator discarded_position) {
+  auto node = discarded_.extract(discarded_position);
+  const Buffer& frame = node.mapped().frame;
+  replies_.refuse_request(frame, {supports_announcements(frame) ? ReplyCode::kSendFragment : ReplyCode::kApplying});
+  node.mapped().start_time = server_.transport.get_time();
+  waiting_bytes_ += node.mapped().byte_count;
+  requested_.insert(std::move(node));
 }
 
 bool PushQueue::is_current_push_in_flight() const {
@@ -269,10 +298,15 @@ void PushQueue::forget_finished_pushes() {
 }
 
 std::optional<WorkerId> PushQueue::find_blocking_worker() const {
-  if (!has_older_push() || get_stall_duration() <= kPushStallTimeout || find_current_session() == nullptr ||
+  if (waiting_.empty() || get_stall_duration() <= kPushStallTimeout || find_current_session() == nullptr ||
       is_bug_seeded("no_push_preemption")) {
     return std::nullopt;
   }
+  const auto is_estimated = [](const auto& entry) { return entry.first.push.is_estimated; };
+  const bool may_be_deadlocked = get_stall_duration() > kUncertainOrderTimeout &&
+                                 (current_push_.is_estimated || std::ranges::any_of(waiting_, is_estimated) ||
+                                  std::ranges::any_of(discarded_, is_estimated));
+  if (!has_older_push() && !may_be_deadlocked) return std::nullopt;
   record_probe("push_blocks_older_push");
   return current_push_.worker;
 }
@@ -362,7 +396,8 @@ PushQueue::Fragments::iterator PushQueue::select_fragment_by_turn(const Limits& 
 }
 
 PushQueue::Fragments::iterator PushQueue::select_fragment(const Limits& limits) {
-  const uint64_t class_bytes = log_.get_retained_bytes(request_class_);
+  const uint64_t retained_bytes = log_.get_retained_bytes(request_class_);
+  const uint64_t class_bytes = retained_bytes - std::min<uint64_t>(retained_bytes, bypass_.get_bytes(request_class_));
   if (waiting_.empty() || (class_bytes > 0 && class_bytes >= limits.in_flight_bytes)) return waiting_.end();
   const PushKey& push = waiting_.begin()->first.push;
   const bool is_late =
@@ -374,7 +409,7 @@ PushQueue::Fragments::iterator PushQueue::select_fragment(const Limits& limits) 
 }
 
 uint64_t PushQueue::find_excessive_push_bytes(const Buffer& fragment, const Limits& limits) const {
-  if (get_pending_bytes() <= limits.push_bytes) return 0;
+  if (get_held_bytes() <= limits.push_bytes) return 0;
   const auto& header = get_header<RequestHeader>(fragment);
   const uint64_t byte_count = log_.get_state().sessions.count_push_bytes(header.worker, header.sequence);
   if (byte_count <= limits.push_bytes) return 0;
@@ -407,14 +442,22 @@ void PushQueue::admit_waiting_fragments(const Limits& limits) {
       continue;
     }
     // A push that states no start time has no turn to keep.
-    if (const auto& header = get_header<RequestHeader>(position->second.frame); header.get_push_start_time())
-      admitted_pushes_[position->first.push] = {header.ballot, log_.get_last_index() + 1};
+    const auto& header = get_header<RequestHeader>(position->second.frame);
+    if (header.get_push_start_time() || position->first.push.is_estimated)
+      admitted_pushes_[position->first.push] = {header.ballot, log_.get_last_index() + 1, server_.transport.get_time()};
     next_stage_.submit_request(take_fragment(waiting_, position));
   }
   request_discarded_fragments(limits);
   if (!has_waiting_fragments()) return;
   record_probe("fragment_waits_for_disk");
-  poll_timer_.fire_within(kAdmissionPollInterval);
+  poll_timer_.fire_within(kPollInterval);
+}
+
+void PushQueue::handle_poll() {
+  const Limits limits = compute_limits_();
+  bypass_.forget_finished_pushes();
+  admit_waiting_fragments(limits);
+  bypass_slow_senders(limits);
 }
 
 void PushQueue::refuse_waiting_fragments() {
@@ -427,24 +470,29 @@ void PushQueue::refuse_waiting_fragments() {
 void PushQueue::handle_tick() {
   const TimePoint now = server_.transport.get_time();
   forget_finished_pushes();
+  if (has_waiting_fragments() && get_in_flight_bytes() == 0) {
+    if (find_current_session() != nullptr) bypass_.record_stall(get_stall_duration());
+    for (const auto& [key, push] : admitted_pushes_) bypass_.record_stall(now - push.admission_time);
+  }
   for (auto next = requested_.begin(); next != requested_.end();) {
-    if (const auto position = next++; position->second.deadline <= now) take_fragment(requested_, position);
+    const auto position = next++;
+    const Duration delay = now - position->second.start_time;
+    if (delay <= QueueBypass::kLatePayloadDelay) continue;
+    // The payloads on a slow link would otherwise arrive after their reservations, and be discarded again.
+    const Duration last_delay = bypass_.record_delay(position->first.push.worker, delay).payload_delay;
+    if (delay >= std::clamp(2 * last_delay, kReservationTimeout, kMaxReservationTimeout))
+      take_fragment(requested_, position);
   }
   for (Fragments* fragments : {&waiting_, &discarded_}) {
     for (auto next = fragments->begin(); next != fragments->end();) {
       const auto position = next++;
-      auto& [frame, byte_count, deadline] = position->second;
+      QueuedFragment& fragment = position->second;
       // The push of each dead worker would hold up the queue until a manager has recovered it.
-      if (!server_.clients.is_active(get_header<RequestHeader>(frame).client)) {
+      if (!server_.clients.is_active(get_header<RequestHeader>(fragment.frame).client)) {
         replies_.refuse_request(take_fragment(*fragments, position), {ReplyCode::kRetry});
-      } else if (deadline <= now) {
-        deadline = now + kQueueNoticeInterval;
-        frame = frame.compact();  // It would keep the blocks of other fragments allocated.
-        if (fragments == &discarded_) {
-          report_deferral(frame);
-        } else {
-          replies_.report_later_push(get_header<RequestHeader>(frame), latest_start_time_);
-        }
+      } else if (fragment.notice_time <= now) {
+        fragment.frame = fragment.frame.compact();  // It would keep the blocks of other fragments allocated.
+        report_wait(fragment, fragments == &discarded_);
       }
     }
   }

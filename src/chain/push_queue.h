@@ -5,8 +5,12 @@
 #include <optional>
 
 #include "chain/memory_admission.h"
+#include "chain/queue_bypass.h"
 
 namespace chainps {
+
+/// Whether an earlier push of its worker has yet to commit, as far as the head knows.
+bool is_pipelined_fragment(const RangeLog& log, const RequestHeader& fragment);
 
 /// The fragments of one size class that wait at a head until the range has space for them, oldest push first.
 ///
@@ -34,12 +38,20 @@ namespace chainps {
 /// queue requests each once it has reserved space for it. A client that hears of a discarded fragment only
 /// **announces** its next ones, and its retries, with their headers. Under overload a payload therefore crosses the
 /// link once, and payloads arrive only as fast as the chain takes them.
+///
+/// That order would make every worker wait for the slowest link. While some workers' payloads arrive late, the oldest
+/// push of each other worker is therefore admitted out of order, into the QueueBypass, if it fits half of that.
 class PushQueue {
  public:
+  static constexpr Duration kPollInterval = 1ms;
+  /// Keeps the scans of a long queue below a hundredth of the thread's time.
+  static constexpr Duration kScanIntervalPerFragment = 10us;
+
   struct Limits {
     uint64_t new_push_bytes = 0;
     uint64_t pending_bytes = 0;  // 0 admits nothing.
     uint64_t overtaking_bytes = 0;
+    uint64_t bypass_bytes = 0;  // In addition to those.
     /// Below it, a stalled push loses its turn even to a younger one. It may be that of a dead worker.
     uint64_t preemption_bytes = 0;
     uint64_t push_bytes = 0;       // A push that needs more is refused, because no wait would make it fit.
@@ -49,11 +61,12 @@ class PushQueue {
 
   /// `request_class` is one of the two classes of fragments.
   PushQueue(const ServerContext& server, const RangeLog& log, const ReplyPath& replies, MemoryAdmission& next_stage,
-            RequestClass request_class, std::function<Limits()> compute_limits)
+            QueueBypass& bypass, RequestClass request_class, std::function<Limits()> compute_limits)
       : server_(server),
         log_(log),
         replies_(replies),
         next_stage_(next_stage),
+        bypass_(bypass),
         request_class_(request_class),
         compute_limits_(std::move(compute_limits)) {}
 
@@ -61,6 +74,18 @@ class PushQueue {
   void submit_fragment(Buffer fragment);
   /// Head only, after SYNC. Answers the valid `announcement` with kSendFragment or RETRY, now or later.
   void submit_announcement(const Buffer& announcement);
+  /// Whether submit_fragment() would pass `fragment` to the next stage without ordering it.
+  [[nodiscard]] bool can_skip_queue(const Buffer& fragment) const;
+
+  // For UnorderedFragmentQueue:
+  void queue_fragment(Buffer fragment, std::optional<Duration> estimated_start_time = {});
+  /// `header` stands for a fragment of `byte_count`.
+  void queue_header(const Buffer& header, size_t byte_count, std::optional<Duration> estimated_start_time = {});
+  void bypass_queue(Buffer fragment);
+  /// Call it for a fragment that waits. Its client relies on it to carry its commit, which may free memory.
+  void deliver_commit(const RequestHeader& fragment);
+  [[nodiscard]] Limits compute_limits() const { return compute_limits_(); }
+
   void refuse_waiting_fragments();
   /// Answers RETRY to the fragments of inactive clients, and tells the other clients that theirs still wait.
   void handle_tick();
@@ -79,6 +104,7 @@ class PushQueue {
     Duration start_time{};
     WorkerId worker{};
     uint64_t sequence = 0;
+    bool is_estimated = false;  // Then other heads may have another start time.
 
     auto operator<=>(const PushKey&) const = default;
   };
@@ -92,18 +118,23 @@ class PushQueue {
   };
 
   struct QueuedFragment {
-    Buffer frame;           // Only the header once it is discarded, and empty once it is requested.
+    Buffer frame;           // Only the header once it is discarded.
     size_t byte_count = 0;  // Of the whole fragment.
-    TimePoint deadline;     // Of the next notice to its client or, once it is requested, of its reservation.
+    TimePoint start_time;   // Of its wait or, once it is requested, of its reservation.
+    TimePoint notice_time;  // When its client next hears of it.
   };
   using Fragments = std::map<FragmentKey, QueuedFragment>;
 
   struct AdmittedPush {
     Ballot ballot;
-    LogIndex last_index{};  // Of its latest fragment.
+    LogIndex last_index{};     // Of its latest fragment.
+    TimePoint admission_time;  // The same.
   };
 
   [[nodiscard]] uint64_t get_in_flight_bytes() const;
+  /// The bytes in flight or staged.
+  [[nodiscard]] uint64_t get_held_bytes() const;
+  /// The same without those in the bypass.
   [[nodiscard]] uint64_t get_pending_bytes() const;
   /// Whether a fragment of `current_push_` may be on its way to the tail.
   [[nodiscard]] bool is_current_push_in_flight() const;
@@ -122,19 +153,18 @@ class PushQueue {
   [[nodiscard]] bool try_preempt_current_push(const SessionRecord& session, const Limits& limits);
   void adopt_staged_push();
 
-  static FragmentKey get_fragment_key(const RequestHeader& fragment);
+  static FragmentKey get_fragment_key(const RequestHeader& fragment, std::optional<Duration> estimated_start_time = {});
   /// Removes any earlier transmission of the fragment, and tells its client of a later start time.
-  void prepare_insertion(const RequestHeader& header);
+  void prepare_insertion(const RequestHeader& header, const FragmentKey& key);
   /// Whether the client of the discarded `fragment` understands kDeferred and kSendFragment.
   [[nodiscard]] bool supports_announcements(const Buffer& fragment) const;
-  void report_deferral(const Buffer& fragment) const;
-  void add_waiting_fragment(Buffer fragment, const Limits& limits);
-  void deliver_commit(const RequestHeader& fragment);
+  void report_wait(QueuedFragment& fragment, bool is_discarded) const;
   /// Removes `position` from `fragments`, which is one of the three maps, and returns its frame.
   Buffer take_fragment(Fragments& fragments, Fragments::iterator position);
   void discard_excess_fragments(const Limits& limits);
   /// Counts the discarded and the requested fragments of the pushes that are older than `push`, up to `max_bytes`.
   [[nodiscard]] uint64_t count_absent_bytes(const PushKey& push, uint64_t max_bytes) const;
+  void request_fragment(Fragments::iterator discarded_position);
   void request_discarded_fragments(const Limits& limits);
   /// Returns the fragment to admit next, or the end. May replace `current_push_`.
   Fragments::iterator select_fragment(const Limits& limits);
@@ -143,11 +173,24 @@ class PushQueue {
   /// Returns the bytes that the push of `fragment` has staged if they exceed the limit, and otherwise 0.
   [[nodiscard]] uint64_t find_excessive_push_bytes(const Buffer& fragment, const Limits& limits) const;
   void admit_waiting_fragments(const Limits& limits);
+  void handle_poll();
+
+  /// Returns the bytes that the push of `fragment` probably has for this range.
+  [[nodiscard]] uint64_t estimate_push_bytes(const RequestHeader& fragment, double row_bytes) const;
+  [[nodiscard]] bool fits_bypass(const RequestHeader& fragment, double row_bytes, const Limits& limits) const;
+  /// Records whether the payload or announcement `fragment` is late.
+  void record_arrival(const Buffer& fragment, const FragmentKey& key, const Limits& limits);
+  [[nodiscard]] bool is_bypass_open(const Limits& limits) const;
+  /// Returns the bytes in the open bypass below which `fragment` may enter it.
+  [[nodiscard]] uint64_t compute_bypass_limit(const RequestHeader& fragment, const Limits& limits) const;
+  /// Admits or requests the oldest fragments that may enter the bypass.
+  void bypass_slow_senders(const Limits& limits);
 
   const ServerContext& server_;
   const RangeLog& log_;
   const ReplyPath& replies_;
   MemoryAdmission& next_stage_;
+  QueueBypass& bypass_;
   RequestClass request_class_;
   std::function<Limits()> compute_limits_;
   Fragments waiting_;
@@ -159,7 +202,8 @@ class PushQueue {
   PushKey current_push_;         // The last that had the turn.
   Ballot current_ballot_;        // Under a later one, its sequence may name a younger push.
   TimePoint current_push_time_;  // When it last had a fragment waiting or in flight.
-  Timer poll_timer_{server_.transport, [this] { admit_waiting_fragments(compute_limits_()); }};
+  TimePoint next_bypass_time_;
+  Timer poll_timer_{server_.transport, [this] { handle_poll(); }};
 };
 
 }  // namespace chainps

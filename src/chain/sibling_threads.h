@@ -17,6 +17,8 @@ struct ClientEvent {
   uint32_t thread_index = 0;
   bool is_connected = false;
   uint32_t protocol_version = 0;
+  /// If it is set, the event says only this: see ClientRegistry::report_queue_delay().
+  std::optional<Duration> queue_delay;
 };
 
 /// A frame between a manager and a thread other than 0. See node/manager_channels.h.

@@ -116,6 +116,27 @@ TEST(SaturatedLinks, SlowPipeliningWorkersDelayNoOtherWorkersPush) {
   run_scenario(load.make_options(), script, 1);
 }
 
+TEST(SaturatedLinks, WorkersOnSlowLinksDelayNoOtherWorkersPush) {
+  const SaturatingLoad load{.worker_count = 32, .pending_count = 1};
+  const auto script = [&](Scenario& scenario) {
+    Worker& fast_worker = scenario.open_worker("fast");
+    SaturatingWorkers workers(scenario, load);
+    scenario.network.add_rule({.sources = workers.get_hosts(),
+                               .destinations = {&scenario.get_member(kHead).get_host()},
+                               .effect = RuleEffect::kDelay,
+                               .delay = 300ms});
+    scenario.scheduler.run_for(2s);
+    for (int count = 0; count < 20; ++count) {
+      const Call& push = fast_worker.push({scenario.create_row(count % load.range_count)});
+      scenario.wait_for_success(push);
+      EXPECT_LT(push.end_time - push.start_time, 300ms);
+      scenario.scheduler.run_for(50ms);
+    }
+    workers.wait_for_pushes();
+  };
+  run_scenario(load.make_options(), script, 1);
+}
+
 TEST(SaturatedLinks, PipeliningWorkersUseTheCapacityBeforeAndAfterAPowerLoss) {
   const SaturatingLoad load{.worker_count = 32, .pending_count = kMaxPendingPushes, .pushes_per_s = 100};
   const auto script = [&](Scenario& scenario) {

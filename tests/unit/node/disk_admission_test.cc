@@ -168,34 +168,5 @@ TEST_F(DiskAdmissionTest, AFullServerRefusesOnlyTablesBeyondThoseOfAUsualModel) 
   EXPECT_TRUE(try_create_table(kFirstId + table_count));
 }
 
-using SmallFragmentTest = ScriptedServerTest;
-
-TEST_F(SmallFragmentTest, TheOldestPushOfAClientThatMayStateNoStartTimeNeverWaits) {
-  start_server(1);
-  const ConnectionId successor = accept_link_at(2);
-  const std::array<MemoryUsage, 2> usages = {{{0, kGiB}, {0, kGiB}}};
-  deliver_frame(successor, ChainMessageBuilder{get_range().id, get_range().epoch}.build_message(
-                               FrameType::kAcknowledge, kNoLogIndex, std::as_bytes(std::span(usages))));
-  const MemoryShare share{.pending_bytes = 1};
-  deliver_frame(successor, PushLimitReporter().build_report({get_range().id, get_range().epoch}, {.memory = share}));
-  const auto send_fragment = [&](uint64_t worker, uint64_t sequence) {
-    RequestHeader header = make_header(Operation::kStage);
-    header.client = ClientId{99};  // Its protocol version is unknown.
-    header.worker = WorkerId{worker};
-    header.sequence = sequence;
-    deliver_frame(client_, build_row_request(header, {0}, 1));
-  };
-  for (const uint64_t worker : {7, 8, 9}) {
-    send_fragment(worker, 1);
-    send_fragment(worker, 2);
-  }
-  std::vector<uint64_t> sequences;
-  for (const auto& sent : transport_.take_frames(FrameType::kRequest)) {
-    const auto& entry = get_header<RequestHeader>(sent.frame);
-    if (entry.operation == Operation::kStage) sequences.push_back(entry.sequence);
-  }
-  EXPECT_THAT(sequences, testing::ElementsAre(1, 1, 1));
-}
-
 }  // namespace
 }  // namespace chainps

@@ -12,6 +12,9 @@ namespace chainps {
 /// Records what is sent. The test plays every peer and moves the clock.
 class FakeTransport : public Transport {
  public:
+  uint32_t protocol_version = kProtocolVersion;  // Of all connections.
+
+  [[nodiscard]] uint32_t get_protocol_version(ConnectionId /*connection*/) const override { return protocol_version; }
   struct Connection {
     Endpoint endpoint;
     ConnectionHandler* handler = nullptr;
