@@ -69,6 +69,7 @@ Call start_pull(ClientCore& core, const std::vector<TablePull>& pulls, SectionKi
                 bool is_blocking = true, Completion completion = {}) {
   if (SegmentPool* segments = core.get_segments()) {
     SharedRowsCommand command = make_shared_pull(*segments, make_pull_parts(core.get_cluster_id(), pulls, kind));
+    command.is_blocking = is_blocking;
     Call call = make_call({.byte_count = count_command_bytes(command)}, std::move(completion));
     return core.submit_call({std::move(call), std::move(command)}, deadline);
   }

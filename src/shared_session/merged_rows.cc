@@ -149,6 +149,12 @@ MergedPull::MergedPull(RankCalls calls, const MergeOptions& options)
   if (options.recorder != nullptr) options.recorder->record_pull(parts_, TimePoint::clock::now());
 }
 
+PullPlan MergedPull::make_plan(const RangeIndex& ranges) const {
+  PullPlan plan = plan_pull(ranges, parts_, options_);
+  plan.is_blocking = std::ranges::all_of(calls_, [](const auto& call) { return call->request.is_blocking; });
+  return plan;
+}
+
 void MergedPull::copy_rows_to_ranks() const {
   TaskGroup tasks(options_.pool);
   for (const auto& copy : copies_) tasks.run_task([copy] { std::ranges::copy(copy.first, copy.second.begin()); });

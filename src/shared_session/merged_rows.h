@@ -40,7 +40,7 @@ class MergedPull {
 
   [[nodiscard]] const RankCalls& get_calls() const { return calls_; }
   /// The result writes to this object, or to the calls' segments.
-  [[nodiscard]] PullPlan make_plan(const RangeIndex& ranges) const { return plan_pull(ranges, parts_, options_); }
+  [[nodiscard]] PullPlan make_plan(const RangeIndex& ranges) const;
   /// Call it once the pull has succeeded.
   void copy_rows_to_ranks() const;
 

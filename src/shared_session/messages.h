@@ -64,7 +64,7 @@ struct RankRequest {
   RankOperation operation{};
   uint64_t step = 0;
   bool has_default_step = false;
-  bool is_blocking = false;  // Of the pull of a push_pull: the pulls that begin meanwhile are those of other threads.
+  bool is_blocking = false;  // Of a pull: those that begin meanwhile belong to other threads, and need no order.
   // For pulls and pushes. Invariant: only the host uses the segment until it has sent the response.
   std::vector<SharedPart> parts;  // Consecutive in the segment.
   uint32_t slot_index = 0;

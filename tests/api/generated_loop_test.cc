@@ -89,12 +89,17 @@ class GeneratedLoopTest : public ClusterTest, public testing::WithParamInterface
       worker_->flush();
       options.step = worker_->get_last_step() + 1 + random_() % 3;
     }
+    const bool awaits_future = draw_event(50);  // No draw depends on whether a timeout occurs.
     const auto push = [&] { lease.push({{*counts_, ids, gradient}}, options); };
     try {
       if (!try_push_with_fault(push, options)) {
         options.timeout.reset();
         if (future) options.step = future->get_step();
-        future&& draw_event(50) ? future->wait() : push();
+        if (future && awaits_future) {
+          future->wait();
+        } else {
+          push();
+        }
       }
     } catch (const Error& error) {
       if (error.get_code() != StatusCode::kInvalidArgument) throw;

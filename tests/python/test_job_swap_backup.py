@@ -146,6 +146,19 @@ def test_orderly_exit_during_a_swap_keeps_the_trained_values(cluster, client, na
     assert list_backups(client) == old_backups
 
 
+def test_new_run_once_after_an_orderly_exit_reads_the_trained_values(cluster, name):
+    with cluster.connect(name) as client, contextlib.suppress(KeyboardInterrupt):
+        model = build_counter(client, name, False)[0]
+        for _ in resume(client, {}).iterate_batches(range(2)):
+            increment_counter(model)
+            with swap_by_loads(model):
+                raise KeyboardInterrupt
+    with cluster.connect(name) as client:
+        model, values = build_counter(client, name, False)[0], []
+        resume(client, {}).run_once("read", lambda: values.append(model(ID).item()))
+    assert values == read_counts(cluster, name, 1) == [1]
+
+
 def test_break_after_a_complete_swap_leaves_no_backup(cluster, client, name):
     old_backups = list_backups(client)
     with cluster.connect(name) as worker:

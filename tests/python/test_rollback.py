@@ -104,13 +104,14 @@ def test_generated_loops_with_faults_apply_each_acknowledged_push_once(cluster, 
         gradient = faults.choice([-1, -1, -1, -100, -100 if batches.is_repeat else np.nan])
         update = {table: ([batch], np.eye(push_count)[[column]] * gradient)}
         step, kind = faults.choice([None, client.last_step + 2]), faults.choice(["plain", "async", "timeout", "signal"])
+        call_count, repeats_step = faults.randrange(12), faults.random() < 0.5  # No draw depends on a timeout.
         try:
             if kind == "async":
                 return client.push_async(update, step).result()
-            with interrupt_admission(faults.randrange(12) if kind == "signal" and not batches.is_repeat else None):
+            with interrupt_admission(call_count if kind == "signal" and not batches.is_repeat else None):
                 return client.push(update, step, timeout=0 if kind == "timeout" else None)
         except chainps.PushTimeoutError as error:
-            return client.push(update, error.step) if faults.random() < 0.5 else error.future.result()
+            return client.push(update, error.step) if repeats_step else error.future.result()
         except (chainps.TimeoutError, KeyboardInterrupt):
             return client.push(update, step)
 

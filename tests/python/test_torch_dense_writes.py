@@ -20,7 +20,7 @@ from chainps.torch import Dense, Embedding, Optimizer, overwrite_server_rows
 
 requires_recent_torch = pytest.mark.skipif(torch.__version__ < "2.7", reason="its vmap raises")
 compiles_parameter_subclass = pytest.mark.xfail(
-    torch.__version__ < "2.7", reason="its Dynamo traces no subclass of Parameter"
+    torch.__version__ < "2.7", raises=torch._dynamo.exc.Unsupported, reason="its Dynamo traces no subclass of Parameter"
 )
 pytestmark = pytest.mark.usefixtures("configure_torch")
 

@@ -857,8 +857,9 @@ def test_different_writes_of_the_ranks_to_a_dense_are_refused(run_ranks, name, w
 
 
 @pytest.mark.parametrize("write_kind", ["rounded", "only rank 0", "broadcast"])
-def test_dense_has_the_writes_of_the_first_rank(run_ranks, name, write_kind):
-    assert run_ranks(write_dense_values_of_rank, name, write_kind, False) == [[22]] * RANK_COUNT
+@pytest.mark.parametrize("is_before_step", [False, True])
+def test_dense_has_the_writes_of_the_first_rank(run_ranks, name, write_kind, is_before_step):
+    assert run_ranks(write_dense_values_of_rank, name, write_kind, is_before_step) == [[22]] * RANK_COUNT
 
 
 FLAT_NORMS = {

@@ -208,6 +208,8 @@ class DenseStore:
             self._write_flags.set_flag(key, False)
         self._step_sync_count = self._client._sync_count
         if self._is_written_by_other_rank(key):  # That rank has published the same writes before the step.
+            if self.parameters[key].write_log.has_writes() and self._is_modified(key):
+                self.parameters[key].write_log.add_uncomparable_write()
             self._known_values[key] = self._read_local(key)
 
     def _synchronize_parameters(self) -> None:

@@ -35,6 +35,9 @@ class WriteLog:
             self._summarize_last_writes()
         self._last_writes = old_values, values
 
+    def has_writes(self) -> bool:
+        return self._last_writes is not None
+
     def add_uncomparable_write(self) -> None:
         """For a broadcast or load, which may change only some ranks and make all equal, and in a repeated batch."""
         self._is_comparable = False

@@ -75,6 +75,11 @@ class SwapBackup:
         else:
             self._restore_values(header)
 
+    def restore_closed_rows(self) -> None:
+        """Call it before a new `run_once`, which must not start from swapped values."""
+        if self._closed_header is not None:
+            self._restore_values(self._closed_header)
+
     def _restore_values(self, header: _Header | None) -> None:
         tables, self._closed_header = {table.name: table for table in self._client.list_tables()}, None
         if header is None or not all(self._can_restore(header, tables, name) for name in header.tables):
@@ -159,8 +164,8 @@ class SwapBackup:
         """The backup stays, because a caught error during a swap looks like `break` after a permanent overwrite."""
         if (header := self._header) is None or self._store is None or not _is_success(sys.exception()):
             return
-        with contextlib.suppress(ClosedError):  # A later `resume` has taken over.
-            tables = {table.name: table for table in self._client.list_tables()}
+        with contextlib.suppress(ClosedError, TimeoutError):  # A later `resume` has taken over, or no manager answers.
+            tables = {table.name: table for table in self._client.list_tables(timeout=_MANAGER_TIMEOUT_S)}
             can_restore = all(self._can_restore(header, tables, name) for name in header.tables)
             if can_restore and any(len(changes.ids) for changes in self._iterate_changes(header, tables)):
                 self._write_header(self._store, dataclasses.replace(header, is_closed=True))
