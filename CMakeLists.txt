@@ -45,7 +45,7 @@ chainps_add_module(checkpoint_tools chainps_checkpoint chainps_client chainps_st
 chainps_add_module(safetensors chainps_checkpoint_tools)
 chainps_add_module(serving chainps_safetensors)
 chainps_add_module(server chainps_checkpoint_tools chainps_metrics)
-chainps_add_module(manager chainps_etcd chainps_membership chainps_checkpoint_tools chainps_metrics)
+chainps_add_module(manager chainps_etcd chainps_membership chainps_checkpoint_tools chainps_metrics chainps_queue)
 chainps_add_module(launcher chainps_manager)
 chainps_add_module(run chainps_launcher)
 chainps_add_module(bench chainps_launcher)

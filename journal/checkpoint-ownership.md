@@ -19,6 +19,7 @@ None was measured, because none is on the data path.
 | Hold | A file in the checkpoint | Rejected. A remover that has listed the directory does not see it, and a throttled DELETE can land at any later time. It also needs write access to a backup. |
 | | A new field of the entry | Rejected. It cannot be stored until an upgrade is finalized. |
 | | A temporary entry whose parent is the target | Chosen. The rule for descendants does the rest, and 0.4.0 reads it and deletes nothing that it needs. |
+| Hold by another cluster | A pin file with an expiry time | Chosen, because the clusters share only the files. It has the weaknesses above, so a cluster's own hold stays in its catalog. |
 | Restore of an expired id | Refuse | Rejected. A gathered copy of an expired checkpoint is the ordinary backup. |
 | | Finish the removal, then verify | Rejected. It deletes a backup at the original path. |
 | | Refuse only that directory, while its entry exists | Chosen. |

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import threading
+import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, NoReturn, cast
 
@@ -17,6 +18,8 @@ from chainps.errors import ArgumentTypeError, InvalidArgumentError, NotFoundErro
 JOB_PREFIX = "chainps.job/"
 # chainps.torch adds the implementation of `Snapshot.load_job_state`.
 job_loaders: list[Callable[["Snapshot", str, Mapping[str, Any]], None]] = []
+# And a function that tells why a job has no local layers for a snapshot's rows yet, or returns None.
+job_checkers: list[Callable[["Snapshot", str, Mapping[str, Any]], str | None]] = []
 
 
 def open_checkpoint(directory: str | os.PathLike[str], *, tables: Iterable[str] | None = None) -> "Snapshot":
@@ -71,6 +74,7 @@ class Snapshot(Client):
 
         Other threads may keep pulling. Each pull, and each block of `hold_version`, sees one version, which has only
         whole pushes. If the files cannot be read, or lack a job of `load_job_state`, it raises and the version remains.
+        It also remains, with a warning, while the latest is from within such a job's final load or `run_once`.
         If a job's objects refuse their state, it raises, and pulls raise ConflictError until a later call succeeds.
         """
         snapshot = self._session.get_snapshot()  # Precedes the locks, which a fork may have left locked.
@@ -79,11 +83,11 @@ class Snapshot(Client):
             update = snapshot.load_update()
             if update is not None or self._are_modules_outdated:
                 with self._version_lock.exclude_readers():
-                    if update is not None:
-                        self._check_jobs(update)
+                    if update is not None and self._has_job_layers(update):
                         self._are_modules_outdated = True
                         snapshot.apply_update(update)
-                    self._update_modules()
+                    if self._are_modules_outdated:
+                        self._update_modules()
             if update is not None:
                 update.free_rows()  # Unlike its destructor, this releases the GIL.
             return self.version
@@ -111,7 +115,7 @@ class Snapshot(Client):
             identities = frozenset((key, id(value)) for key, value in objects.items())
             self._job_objects.setdefault(name, {})[identities] = dict(objects)
 
-    def _check_jobs(self, update: _native.SnapshotUpdate) -> None:
+    def _has_job_layers(self, update: _native.SnapshotUpdate) -> bool:
         """Invariant: the rows do not advance without the local layers that were trained with them."""
         table_names = update.list_table_names()
         if names := [name for name in self._job_objects if JOB_PREFIX + name not in table_names]:
@@ -119,6 +123,17 @@ class Snapshot(Client):
                 f"the latest version of {self.location} lacks the jobs {names} of load_job_state(), so version "
                 f"{self.version} remains; pass --job to `chainps publish`"
             )
+        for name, calls in self._job_objects.items():
+            with Snapshot(
+                self._session.get_snapshot().preview_tables(update, [JOB_PREFIX + name]), self.location
+            ) as preview:
+                reasons = [job_checkers[0](preview, name, objects) for objects in calls.values()]
+            if reason := next(filter(None, reasons), None):
+                warnings.warn(
+                    f"{self.location} remains at version {self.version}, because in the latest {reason}", stacklevel=3
+                )
+                return False
+        return True
 
     def _update_modules(self) -> None:
         """Invariant: no pull pairs the rows with the layers of another version."""

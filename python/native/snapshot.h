@@ -68,6 +68,7 @@ inline void bind_snapshot(pybind11::module_& module) {
              return run_interruptibly(
                  [&](const std::stop_token& stop_token) { return snapshot.load_update(stop_token); });
            })
+      .def("preview_tables", &Snapshot::preview_tables, WithoutGil())
       .def("apply_update", &Snapshot::apply_update, WithoutGil())
       .def("get_version", &Snapshot::get_version, WithoutGil())
       .def("get_unix_time_s", &Snapshot::get_unix_time_s, WithoutGil())

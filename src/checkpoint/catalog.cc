@@ -16,7 +16,7 @@ using enum CatalogEntry::State;
 
 /// The removal of a checkpoint is repeated while it is listed, for the servers that were down at first.
 constexpr ptrdiff_t kMaxUnsavedEntryCount = 30;
-/// A swap sends the record twice, and etcd accepts requests of 1.5 MiB.
+/// A swap may send it twice, and etcd accepts requests of 1.5 MiB.
 constexpr size_t kMaxCatalogBytes = 256 * kKiB;
 constexpr size_t kMaxErrorLength = 1000;
 /// A restore that has not replaced its cluster after this long has been interrupted.
@@ -102,6 +102,15 @@ CatalogEntry make_saved_entry(const std::string& directory, CheckpointOrigin ori
           .range_count = static_cast<uint32_t>(manifest.ranges.size()),
           .cluster_id = manifest.source.cluster_id,
           .map_version = manifest.source.map_version};
+}
+
+CatalogEntry make_found_entry(const std::string& directory, const Manifest& manifest, const std::string& holder) {
+  CatalogEntry entry = make_saved_entry(directory, CheckpointOrigin::kManual, manifest);
+  if (holder.empty()) return entry;
+  entry.holders = list_writers(manifest);
+  if (!contains_value(entry.holders, holder))
+    entry.holders.insert(std::ranges::lower_bound(entry.holders, holder), holder);
+  return entry;
 }
 
 bool CatalogEntry::is_complete(const std::vector<std::string>& names) const {
@@ -254,20 +263,20 @@ void CheckpointCatalog::record_verified(std::span<const CatalogEntry> chain) {
   limit_size();
 }
 
-void CheckpointCatalog::record_found(const std::string& directory, const Manifest& manifest,
-                                     const std::string& holder) {
-  if (find_element(checkpoints, directory, &CatalogEntry::directory) == nullptr &&
-      find_element(checkpoints, manifest.id, &CatalogEntry::id) == nullptr) {
-    CatalogEntry entry = make_saved_entry(directory, CheckpointOrigin::kManual, manifest);
-    entry.holders = list_writers(manifest);
+void CheckpointCatalog::record_found(std::span<const CatalogEntry> entries) {
+  for (const CatalogEntry& entry : entries) {
+    if (find_element(checkpoints, entry.directory, &CatalogEntry::directory) != nullptr ||
+        find_element(checkpoints, entry.id, &CatalogEntry::id) != nullptr)
+      continue;
     const auto is_later = [&](const CatalogEntry& other) {
       return other.unix_time_s == 0 || other.unix_time_s > entry.unix_time_s;
     };
-    const auto position = std::ranges::find_if(checkpoints, is_later);
-    checkpoints.insert(position, std::move(entry));
-    limit_size();
+    checkpoints.insert(std::ranges::find_if(checkpoints, is_later), entry);
+    if (entry.is_undone || entry.unix_time_s <= latest_unix_time_s) continue;
+    latest_directory = entry.directory;
+    latest_unix_time_s = entry.unix_time_s;
   }
-  std::ignore = record_holders({.directory = directory, .id = manifest.id}, {holder});
+  limit_size();
 }
 
 bool CheckpointCatalog::record_holders(const CatalogEntry& entry, const std::set<std::string>& names) {
@@ -351,15 +360,17 @@ Status CheckpointCatalog::record_saved(const std::string& directory, CheckpointO
   return {};
 }
 
-Status CheckpointCatalog::record_pin(const std::string& directory, bool is_pinned) {
+Status CheckpointCatalog::record_pin(const std::string& directory, bool is_pinned,
+                                     const std::vector<std::string>& stale_pin_holders) {
   CatalogEntry* entry = find_element(checkpoints, directory, &CatalogEntry::directory);
   if (entry == nullptr || !entry->is_saved()) {
     return make_status(StatusCode::kNotFound, "the catalog has no checkpoint {:?}; see 'chainps checkpoints list'",
                        directory);
   }
   for (CatalogEntry& other : checkpoints) {
-    if (&other == entry || (other.is_saved() && other.id == entry->id && entry->id != CheckpointId{}))
-      other.is_pinned = is_pinned;
+    if (&other != entry && (!other.is_saved() || other.id != entry->id || entry->id == CheckpointId{})) continue;
+    other.is_pinned = is_pinned;
+    other.stale_pin_holders = stale_pin_holders;
   }
   return {};
 }

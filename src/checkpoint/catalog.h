@@ -9,7 +9,7 @@
 #include "base/retention.h"
 #include "checkpoint/manifest.h"
 
-// The list of a cluster's checkpoints, which the managers keep in one etcd record. Each change is an idempotent
+// The list of a cluster's checkpoints, which the managers keep in etcd. Each change is an idempotent
 // function.
 //
 // A checkpoint is its id. Several entries may have one id, for copies and for other spellings of a path. A pin, a hold
@@ -46,8 +46,10 @@ struct CatalogEntry {
   std::vector<std::string> holders;
   bool is_pinned = false;  // It does not expire.
   bool is_undone = false;  // A restore has discarded its training, so a rollback by age must not bring that back.
+  /// The holders that have missed its last unpin. Their pin files do not count.
+  std::vector<std::string> stale_pin_holders;
 
-  static constexpr std::array kEarlierFieldCounts = {2, 2, 2};
+  static constexpr std::array kEarlierFieldCounts = {2, 2, 2, 14};
 
   [[nodiscard]] bool is_saved() const { return state == State::kSaved; }
 
@@ -73,8 +75,19 @@ struct ServerRelease {
   bool operator==(const ServerRelease&) const = default;
 };
 
+/// Consecutive entries that the catalog's record in etcd takes from its base. See CatalogRecord.
+struct CatalogBaseRun {
+  uint32_t index = 0;  // Among all entries.
+  uint32_t base_index = 0;
+  uint32_t count = 0;
+
+  bool operator==(const CatalogBaseRun&) const = default;
+};
+
 struct CheckpointCatalog {
   static constexpr const char* kKey = "checkpoints";
+  /// The active version from which a base and `stale_pin_holders` may be stored.
+  static constexpr uint32_t kExtensionVersion = 5;
 
   std::vector<CatalogEntry> checkpoints;  // Oldest first.
   // The checkpoint that was last saved or restored. The directory is empty if there is none.
@@ -84,8 +97,11 @@ struct CheckpointCatalog {
   std::vector<ServerRelease> released_servers;
   /// Set, and changing, while a manager works on the last periodic checkpoint. See PeriodicTimer.
   std::optional<uint64_t> heartbeat_count;
+  // These are set only in the stored record.
+  uint64_t base_hash = 0;
+  std::vector<CatalogBaseRun> base_runs;
 
-  static constexpr std::array kEarlierFieldCounts = {3, 3, 3};
+  static constexpr std::array kEarlierFieldCounts = {3, 3, 3, 5};
 
   [[nodiscard]] bool is_released(ServerId server) const;
   [[nodiscard]] const CatalogEntry* find_latest() const;
@@ -117,8 +133,8 @@ struct CheckpointCatalog {
   void release_hold(const std::string& directory);
   /// Lists the members of `chain` that are not listed yet, once a restore has verified them.
   void record_verified(std::span<const CatalogEntry> chain);
-  /// Lists a checkpoint whose files a server has, unless its directory or id is listed. It then never expires.
-  void record_found(const std::string& directory, const Manifest& manifest, const std::string& holder);
+  /// Lists each result of make_found_entry(), unless its directory or id is listed.
+  void record_found(std::span<const CatalogEntry> entries);
   /// Adds `names` to the holders of `entry`, if it lists any. Returns false unless it is still saved.
   [[nodiscard]] bool record_holders(const CatalogEntry& entry, const std::set<std::string>& names);
   /// Forgets an expired checkpoint whose files are gone, or lists it again if they have a pin.
@@ -130,7 +146,8 @@ struct CheckpointCatalog {
   [[nodiscard]] Status record_saved(const std::string& directory, CheckpointOrigin origin, const Manifest& manifest,
                                     bool is_shared, std::span<const RetentionRule> retention = {});
   /// Applies to all entries of the checkpoint. Returns kNotFound unless a saved one has `directory`.
-  [[nodiscard]] Status record_pin(const std::string& directory, bool is_pinned);
+  [[nodiscard]] Status record_pin(const std::string& directory, bool is_pinned,
+                                  const std::vector<std::string>& stale_pin_holders = {});
   /// `directory` is empty after the restore of an empty model. Marks the checkpoints that are no ancestors as undone.
   void record_restored(const std::string& directory, CheckpointId id, int64_t unix_time_s);
 
@@ -142,6 +159,9 @@ struct CheckpointCatalog {
 
 /// Returns a saved entry without holders.
 CatalogEntry make_saved_entry(const std::string& directory, CheckpointOrigin origin, const Manifest& manifest);
+/// Returns the entry of a checkpoint that etcd has forgotten. It never expires, because it may have been pinned.
+/// `holder` has its files, and is empty with shared storage.
+CatalogEntry make_found_entry(const std::string& directory, const Manifest& manifest, const std::string& holder);
 
 /// A call to any manager, after the conventions of wire/manager_messages.h.
 struct CatalogRequest {
@@ -151,7 +171,10 @@ struct CatalogRequest {
   std::optional<Manifest> manifest;
   std::string directory;
   bool is_shared = false;
-  std::optional<bool> is_pinned;  // If set, pins or unpins the checkpoint in `directory`.
+  std::optional<bool> is_pinned;               // If set, pins or unpins the checkpoint in `directory`.
+  std::vector<std::string> stale_pin_holders;  // Those that an unpin has not reached.
+
+  static constexpr std::array kEarlierFieldCounts = {5, 5, 5, 5};
 };
 
 struct CatalogResponse {

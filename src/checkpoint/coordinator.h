@@ -45,6 +45,8 @@ class CheckpointCoordinator {
   /// after the scan, or that a table was dropped during the cut.
   [[nodiscard]] const std::optional<Status>& get_outcome() const { return outcome_; }
   [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
+  /// Whether a server may have written the manifest, whatever the outcome. All range files are then synced and kept.
+  [[nodiscard]] bool may_be_published() const { return phase_ == CheckpointPhase::kPublish; }
   /// Nullopt until a manager has answered.
   [[nodiscard]] std::optional<ClusterId> get_cluster_id() const { return options_.cluster_id; }
   /// Changes while the attempt makes progress.

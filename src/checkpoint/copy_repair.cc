@@ -41,8 +41,7 @@ CopyRepair::CopyRepair(Transport& transport, CheckpointHandover::LoopRunner run_
   }
   const std::optional<Manifest> manifest = status_.is_ok() ? read_manifest() : std::nullopt;
   if (!manifest) return;
-  const bool has_further_copy = map.replica_count > 1 && manifest->source.servers.size() > map.replica_count &&
-                                !has_absent_holder(entry_, servers);
+  const bool has_further_copy = map.replica_count > 1 && !has_absent_holder(entry_, servers);
   copy_count_ = map.replica_count + (has_further_copy ? 1 : 0);
   min_free_bytes_ = kReservedCheckpointCount * manifest->count_bytes() * map.replica_count / map.ring.size();
   for (size_t index = 0; index < manifest->ranges.size(); ++index) plan_range(map, manifest->ranges[index], index);

@@ -11,7 +11,7 @@ bool has_absent_holder(const CatalogEntry& entry, const std::vector<ServerInfo>&
 /// Has servers download the files of one checkpoint on their own disks, until each range has enough copies. It relies
 /// on what they list. Every manager plans the same downloads, which the servers merge.
 ///
-/// If its cluster had the servers, a range gets one copy more than it has replicas, because the checkpoint is needed
+/// If the cluster has the servers, a range gets one copy more than it has replicas, because the checkpoint is needed
 /// when all of those are lost. Once a holder is absent, as many as replicas suffice, so that a restart causes no
 /// download.
 class CopyRepair {

@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::string_view kRangeFilePrefix = "range-";
 constexpr std::string_view kPinFilePrefix = "pin-";
+constexpr std::string_view kExpiryPrefix = "-until-";
 constexpr std::string_view kFileSuffix = ".chainps";
 
 std::optional<CheckpointId> parse_file_name(const std::string& name, std::string_view prefix) {
@@ -90,8 +91,17 @@ std::optional<CheckpointId> parse_range_file_name(const std::string& name) {
   return parse_file_name(name, kRangeFilePrefix);
 }
 
-std::string get_pin_file_name(CheckpointId pinned) {
-  return fmt::format("{}{:016x}{}", kPinFilePrefix, to_underlying(pinned), kFileSuffix);
+std::string get_pin_file_name(CheckpointId pinned, int64_t expiry_unix_time_s) {
+  return fmt::format("{}{:016x}{}{}", kPinFilePrefix, to_underlying(pinned),
+                     expiry_unix_time_s != 0 ? fmt::format("{}{}", kExpiryPrefix, expiry_unix_time_s) : "",
+                     kFileSuffix);
+}
+
+int64_t parse_pin_expiry(const std::string& name) {
+  int64_t unix_time_s = 0;
+  if (const size_t offset = name.find(kExpiryPrefix); offset != std::string::npos)
+    std::from_chars(&name[offset + kExpiryPrefix.size()], name.data() + name.size(), unix_time_s);
+  return unix_time_s;
 }
 
 std::optional<CheckpointId> parse_pin_file_name(const std::string& name) {

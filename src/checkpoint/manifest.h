@@ -90,6 +90,7 @@ struct Manifest {
 };
 
 inline constexpr std::string_view kManifestName = "manifest.chainps";
+inline constexpr std::string_view kPinFileContent = "Written by 'chainps checkpoints pin'.\n";
 // These start the directory names of the periodic checkpoints, and of those of a rollback and of a publisher.
 inline constexpr std::string_view kAutomaticCheckpointPrefix = "auto-";
 inline constexpr std::string_view kRollbackCheckpointPrefix = "rollback-";
@@ -105,9 +106,12 @@ std::optional<CheckpointId> parse_range_file_name(const std::string& name);
 /// Returns the number of ranges of `checkpoint` that have a file among `names`.
 size_t count_ranges_with_file(CheckpointId checkpoint, const std::vector<std::string>& names);
 /// The name of a file that keeps the checkpoint in its directory from being removed, because `pinned` needs it.
-std::string get_pin_file_name(CheckpointId pinned);
+/// With an expiry time, it is the hold of another cluster's restore, and `pinned` is random.
+std::string get_pin_file_name(CheckpointId pinned, int64_t expiry_unix_time_s = 0);
 /// Returns nullopt unless `name` is a result of get_pin_file_name().
 std::optional<CheckpointId> parse_pin_file_name(const std::string& name);
+/// Returns the expiry time in such a name, or 0.
+int64_t parse_pin_expiry(const std::string& name);
 /// Whether `name` is that of the temporary file which an interrupted write of the manifest leaves.
 bool is_temporary_manifest_name(std::string_view name);
 

@@ -77,13 +77,14 @@ struct PinFileRequest {
   std::string directory;
   CheckpointId pinned{};
   bool is_pinned = false;
+  int64_t expiry_unix_time_s = 0;  // See get_pin_file_name().
 };
 
 struct ListFilesRequest {
   static constexpr FrameType kType = FrameType::kListFilesRequest;
   std::string directory;
-  /// Lists the directories with a manifest instead: those in `directory`, and those to which the server has written a
-  /// durable one. Send it to thread 0.
+  /// Lists the directories with a manifest instead: those in `directory`, and those of the server's manual
+  /// checkpoints. Send it to thread 0.
   bool lists_checkpoints = false;
 
   static constexpr uint32_t kCheckpointListVersion = 5;

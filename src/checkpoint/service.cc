@@ -61,11 +61,20 @@ CheckpointResponse CheckpointService::answer_request(ConnectionId connection, Ch
     coordinator_ = connection;
     task_ = std::make_shared<CheckpointTask>(context_, *store_, request);
     task_->start();
+    record_manual_directory(request.directory);
   }
   silence_timer_.set_deadline(context_.transport.get_time() + kCheckpointSilenceTimeout);
-  if (request.phase == CheckpointPhase::kPublish && !request.is_volatile)
-    written_directories_.insert(request.directory);
   return task_->answer_request(std::move(request));
+}
+
+void CheckpointService::record_manual_directory(const std::string& directory) {
+  constexpr size_t kMaxDirectoryCount = 2000;  // More than the catalog lists.
+  std::vector<std::string>& directories = context_.manual_directories;
+  if (is_periodic_directory(directory) || is_temporary_directory(directory) || contains_value(directories, directory))
+    return;
+  if (directories.size() >= kMaxDirectoryCount) directories.erase(directories.begin());
+  directories.push_back(directory);
+  if (context_.store_manual_directories) context_.store_manual_directories(directories);
 }
 
 bool CheckpointService::check_file_name(ConnectionId connection, const StoredFile& file) {
@@ -76,14 +85,14 @@ bool CheckpointService::check_file_name(ConnectionId connection, const StoredFil
 }
 
 void CheckpointService::handle_message(ConnectionId connection, const KeepFileRequest& request) {
-  if (request.name == kManifestName) written_directories_.insert(request.directory);
+  if (request.name == kManifestName) record_manual_directory(request.directory);
   if (check_file_name(connection, {request.directory, request.name})) keeper_.handle_request(connection, request);
 }
 
 // Invariant: the response names only checkpoints. An unreadable directory has none that could be handed over.
 void CheckpointService::list_checkpoints(ConnectionId connection, const std::string& directory) {
   store_->list_files(directory, [this, connection, directory](const Status&, const std::vector<std::string>& names) {
-    std::set<std::string> paths = written_directories_;
+    std::set<std::string> paths(context_.manual_directories.begin(), context_.manual_directories.end());
     for (const std::string& name : names) paths.insert(StoredFile{directory, name}.get_path());
     select_checkpoints(connection, std::move(paths), {});
   });
@@ -128,13 +137,12 @@ void CheckpointService::handle_message(ConnectionId connection, const ReadFileRe
 }
 
 void CheckpointService::handle_message(ConnectionId connection, const PinFileRequest& request) {
-  const StoredFile file{request.directory, get_pin_file_name(request.pinned)};
+  const StoredFile file{request.directory, get_pin_file_name(request.pinned, request.expiry_unix_time_s)};
   if (request.is_pinned) {
-    constexpr std::string_view kContent = "Written by 'chainps checkpoints pin'.\n";
     const auto send_response = [this, connection](const Status& status) {
       context_.transport.send_frame(connection, encode_message(FileResponse{status, /*is_done=*/true}));
     };
-    return store_->publish_file(file, Buffer::copy_from(std::as_bytes(std::span(kContent))), send_response);
+    return store_->publish_file(file, Buffer::copy_from(std::as_bytes(std::span(kPinFileContent))), send_response);
   }
   store_->list_files(file.location, [this, connection, file](const Status& status, const auto& names) {
     const bool is_present = contains_value(names, file.name);
@@ -150,7 +158,6 @@ void CheckpointService::handle_message(ConnectionId connection, const RemoveChec
       const Status refusal = make_status(StatusCode::kConflict, "{:?} has a pin file", request.directory);
       return context_.transport.send_frame(connection, encode_message(FileResponse{refusal}));
     }
-    written_directories_.erase(request.directory);
     const bool has_manifest = std::ranges::binary_search(names, kManifestName);
     std::erase_if(names, [&](const auto& name) {
       return has_manifest ? name != kManifestName : !parse_range_file_name(name) && !is_temporary_manifest_name(name);

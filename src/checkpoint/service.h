@@ -34,6 +34,7 @@ class CheckpointService final : public NodeService {
   bool check_file_name(ConnectionId connection, const StoredFile& file);
   CheckpointResponse answer_request(ConnectionId connection, CheckpointRequest request);
   void release_task();
+  void record_manual_directory(const std::string& directory);
   void list_checkpoints(ConnectionId connection, const std::string& directory);
   /// Adds those of `candidates` that have a manifest to `paths`, and answers with them.
   void select_checkpoints(ConnectionId connection, std::set<std::string> candidates, std::vector<std::string> paths);
@@ -47,7 +48,6 @@ class CheckpointService final : public NodeService {
   std::set<ConnectionId> past_coordinators_;
   Timer silence_timer_;
   std::map<ConnectionId, OpenFile> open_files_;
-  std::set<std::string> written_directories_;  // See ListFilesRequest::lists_checkpoints.
 };
 
 }  // namespace chainps

@@ -27,6 +27,9 @@ struct CheckpointContext {
   FileSystem& files;
   ServerNode& node;
   CheckpointLimits limits;
+  /// Where the server has written manual checkpoints, oldest first, so that they are found after a loss of etcd.
+  std::vector<std::string> manual_directories;
+  std::function<void(const std::vector<std::string>&)> store_manual_directories;  // Optional. For the next process.
 };
 
 /// One server thread's part in one checkpoint. Each loop iteration takes at most one step for one range.

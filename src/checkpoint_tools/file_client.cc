@@ -12,6 +12,13 @@ std::vector<ServerInfo> list_reachable_servers(const ClusterFile& cluster, Durat
   return servers;
 }
 
+void run_file_calls(EventLoop& loop, std::span<FileCall> calls, Duration timeout, const std::stop_token& stop_token) {
+  const std::stop_callback wake_loop(stop_token, [&] { loop.post([] {}); });
+  for (const FileCallBatch batch(loop, calls, timeout); !batch.is_done(); loop.run_iteration(timeout)) {
+    if (stop_token.stop_requested()) throw_error(StatusCode::kCancelled, "the process is stopping");
+  }
+}
+
 FileClient::FileClient(EventLoop& loop, ServerInfo server, Duration timeout)
     : loop_(loop),
       server_(std::move(server)),

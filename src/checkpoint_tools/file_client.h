@@ -1,6 +1,8 @@
 #pragma once
 
-#include "checkpoint/messages.h"
+#include <stop_token>
+
+#include "checkpoint/file_calls.h"
 #include "net/cluster_file.h"
 #include "net/event_loop.h"
 
@@ -8,6 +10,10 @@ namespace chainps {
 
 /// Throws kUnavailable if there is none.
 std::vector<ServerInfo> list_reachable_servers(const ClusterFile& cluster, Duration timeout);
+
+/// Runs a FileCallBatch to its end. Throws kCancelled after a stop request.
+void run_file_calls(EventLoop& loop, std::span<FileCall> calls, Duration timeout,
+                    const std::stop_token& stop_token = {});
 
 /// A blocking connection to one server's CheckpointService. Its methods throw an Error that names the server.
 class FileClient final : private ConnectionHandler {

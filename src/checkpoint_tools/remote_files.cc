@@ -9,7 +9,6 @@
 
 #include "base/containers.h"
 #include "base/error.h"
-#include "checkpoint/file_calls.h"
 #include "checkpoint_tools/directory.h"
 #include "checkpoint_tools/file_client.h"
 #include "os/direct_file.h"
@@ -126,15 +125,11 @@ Status verify_shared_files(const ClusterFile& cluster, std::span<const Checkpoin
     }
   }
   EventLoop loop(cluster.read_credentials());
-  const std::stop_callback wake_loop(stop_token, [&] { loop.post([] {}); });
   Status status{StatusCode::kUnavailable, "no server is reachable"};
   for (std::vector<ServerInfo> servers = list_reachable_servers(cluster, timeout); !servers.empty();) {
     for (size_t index = 0; index < calls.size(); ++index)
       calls[index] = {servers[index % servers.size()], calls[index].request};
-    for (const FileCallBatch batch(loop, calls, std::min(timeout, kCheckpointSilenceTimeout)); !batch.is_done();) {
-      if (stop_token.stop_requested()) return {StatusCode::kCancelled, "the process is stopping"};
-      loop.run_iteration(1s);
-    }
+    run_file_calls(loop, calls, std::min(timeout, kCheckpointSilenceTimeout), stop_token);
     std::erase_if(calls, [](const FileCall& call) { return call.response.status.is_ok(); });
     if (calls.empty()) return {};
     for (const FileCall& call : calls) {

@@ -10,6 +10,8 @@
 #include "client/blocking_calls.h"
 #include "os/location.h"
 #include "os/polling.h"
+#include "os/unix_time.h"
+#include "storage/storage.h"
 
 namespace chainps {
 namespace {
@@ -44,13 +46,33 @@ class FileClientGroup {
   std::deque<FileClient> clients_;
 };
 
-RemovalOutcome remove_checkpoint(FileClientGroup& clients, const CheckpointParent& target) {
-  RemovalOutcome outcome{target};
-  const std::string& directory = target.location;
+constexpr uint32_t kPinFileVersion = 5;
+
+void send_pin_request(FileClient& client, const PinFileRequest& request) {
+  if (poll_until([&] { return client.call_server(encode_message(request)).is_done; }, kCheckpointSilenceTimeout, 10ms))
+    return;
+  throw_error(StatusCode::kIoError, "a server cannot remove the pin file in {:?}", request.directory);
+}
+
+RemovalOutcome remove_checkpoint(FileClientGroup& clients, const CatalogEntry& target) {
+  RemovalOutcome outcome{{target.id, target.directory}};
+  const std::string& directory = target.directory;
   std::set<std::string> names;
   std::vector<ServerId> listing_servers;
+  bool is_held = false;
   outcome.status = clients.run_operation(directory, [&](FileClient& client, const ServerInfo& server) {
-    std::ranges::copy(client.list_files(directory), std::inserter(names, names.end()));
+    for (const std::string& name : client.list_files(directory)) {
+      const std::optional<CheckpointId> pinned = parse_pin_file_name(name);
+      const int64_t expiry_unix_time_s = parse_pin_expiry(name);
+      const bool is_stale_pin = pinned == target.id && contains_value(target.stale_pin_holders, server.name);
+      if (!pinned || (expiry_unix_time_s == 0 && !is_stale_pin)) {
+        names.insert(name);
+      } else if (expiry_unix_time_s > get_unix_time_s()) {
+        is_held = true;
+      } else {
+        send_pin_request(client, {directory, *pinned, /*is_pinned=*/false, expiry_unix_time_s});
+      }
+    }
     listing_servers.push_back(server.id);
   });
   std::set<CheckpointId> ids;
@@ -60,7 +82,7 @@ RemovalOutcome remove_checkpoint(FileClientGroup& clients, const CheckpointParen
   }
   outcome.has_other_checkpoint = target.id != CheckpointId{} && names.contains(std::string(kManifestName)) &&
                                  !ids.empty() && !ids.contains(target.id);
-  if (!outcome.pins.empty() || outcome.has_other_checkpoint || listing_servers.empty()) return outcome;
+  if (is_held || !outcome.pins.empty() || outcome.has_other_checkpoint || listing_servers.empty()) return outcome;
   outcome.status = clients.run_operation(directory, [&](FileClient& client, const ServerInfo& server) {
     // Invariant: no server removes files that were not checked above.
     if (!is_object_location(directory) && !contains_value(listing_servers, server.id)) throw Error(outcome.status);
@@ -74,17 +96,20 @@ RemovalOutcome remove_checkpoint(FileClientGroup& clients, const CheckpointParen
   return outcome;
 }
 
-/// Only periodic checkpoints get the file, because the managers remove no others.
-void store_pin_files(const ClusterFile& cluster, const CheckpointCatalog& catalog, const CatalogEntry& entry,
-                     bool is_pinned, Duration timeout) {
-  constexpr uint32_t kPinFileVersion = 5;
+/// Only periodic checkpoints get the file, because the managers remove no others. Returns the holders that it has not
+/// reached.
+std::vector<std::string> store_pin_files(const ClusterFile& cluster, const CheckpointCatalog& catalog,
+                                         const CatalogEntry& entry, bool is_pinned, Duration timeout) {
   std::optional<FileClientGroup> clients;
+  std::vector<std::string> missed_holders;
   for (const CatalogEntry* member : catalog.list_needed_entries(entry)) {
     if (member->origin != CheckpointOrigin::kPeriodic) continue;
     if (!clients) clients.emplace(cluster, timeout);
     bool is_stored = false;
+    std::vector<std::string> holders = member->holders;
     const Status status = clients->run_operation(member->directory, [&](FileClient& client, const ServerInfo& server) {
-      if (server.protocol_version < kPinFileVersion) return;  // During an upgrade, the catalog's pin suffices.
+      // During an upgrade, the catalog's pin suffices.
+      if (server.protocol_version < kPinFileVersion) return void(std::erase(holders, server.name));
       std::vector ids{entry.id};
       // Nothing else can remove the pin of a descendant that etcd has lost.
       for (const std::string& name : is_pinned ? std::vector<std::string>{} : client.list_files(member->directory)) {
@@ -92,33 +117,65 @@ void store_pin_files(const ClusterFile& cluster, const CheckpointCatalog& catalo
         if (id && member->id == entry.id && find_element(catalog.checkpoints, *id, &CatalogEntry::id) == nullptr)
           ids.push_back(*id);
       }
-      const auto try_store = [&](CheckpointId id) {
-        return client.call_server(encode_message(PinFileRequest{member->directory, id, is_pinned})).is_done;
-      };
-      if (!poll_until([&] { return std::ranges::all_of(ids, try_store); }, kCheckpointSilenceTimeout, 10ms))
-        throw_error(StatusCode::kIoError, "server {:?} cannot remove the pin in {:?}", server.name, member->directory);
+      for (const CheckpointId id : ids) send_pin_request(client, {member->directory, id, is_pinned});
+      std::erase(holders, server.name);
       is_stored = true;
     });
     // A server that has just failed is like one that was unreachable.
     const bool is_lost_server = status.code == StatusCode::kUnavailable || status.code == StatusCode::kTimeout;
     if (!is_stored || !is_lost_server) throw_if_error(status);
+    std::ranges::move(holders, std::back_inserter(missed_holders));
   }
+  return missed_holders;
 }
 
 }  // namespace
 
-std::vector<RemovalOutcome> remove_checkpoints(const ClusterFile& cluster,
-                                               const std::vector<CheckpointParent>& targets) {
+std::vector<RemovalOutcome> remove_checkpoints(const ClusterFile& cluster, const std::vector<CatalogEntry>& targets) {
   std::vector<RemovalOutcome> outcomes;
   if (targets.empty()) return outcomes;
   FileClientGroup clients(cluster, kCheckpointSilenceTimeout);
   outcomes.reserve(targets.size());
-  for (const CheckpointParent& target : targets) outcomes.push_back(remove_checkpoint(clients, target));
+  for (const CatalogEntry& target : targets) outcomes.push_back(remove_checkpoint(clients, target));
   return outcomes;
 }
 
+void store_file_hold(const ClusterFile& cluster, const FileHold& hold, bool is_held, bool uses_servers) {
+  std::optional<FileClientGroup> clients;
+  const std::string name = get_pin_file_name(hold.id, hold.expiry_unix_time_s);
+  for (const std::string& directory : hold.directories) {
+    bool is_stored = false;
+    Status failure;
+    try {
+      const std::string path = join_location(directory, name);
+      if (contains_value(list_location(directory), kManifestName)) {
+        is_held ? publish_bytes(path, kPinFileContent) : remove_location(path);
+        is_stored = true;
+      }
+    } catch (const Error& error) {
+      failure = error.get_status();
+    }
+    try {
+      if (uses_servers && !clients) clients.emplace(cluster, kCheckpointSilenceTimeout);
+      const auto store_on_server = [&](FileClient& client, const ServerInfo& server) {
+        if (server.protocol_version < kPinFileVersion || !contains_value(client.list_files(directory), kManifestName))
+          return;
+        send_pin_request(client, {directory, hold.id, is_held, hold.expiry_unix_time_s});
+        is_stored = true;
+      };
+      if (clients) throw_if_error(clients->run_operation(directory, store_on_server));
+    } catch (const Error& error) {
+      failure = error.get_status();
+    }
+    if (is_held && !is_stored) {
+      write_warning("if its cluster still runs, that may remove {:?} during the restore, unless it is pinned there: {}",
+                    directory, failure.message);
+    }
+  }
+}
+
 void remove_temporary_checkpoint(const ClusterFile& cluster, const std::string& location) try {
-  throw_if_error(remove_checkpoints(cluster, {{.location = location}}).front().status);
+  throw_if_error(remove_checkpoints(cluster, {{.directory = location}}).front().status);
 } catch (const std::exception& error) {
   write_warning("cannot remove the temporary checkpoint {:?} on every server: {}", location, error.what());
 }
@@ -131,22 +188,21 @@ void set_checkpoint_pin(const ClusterFile& cluster, const std::string& location,
   };
   CheckpointCatalog catalog = call_catalog({});
   const CatalogEntry entry = find_saved_entry(cluster, catalog, location, timeout);
-  const CatalogRequest request{.directory = entry.directory, .is_pinned = is_pinned};
+  CatalogRequest request{.directory = entry.directory, .is_pinned = is_pinned};
   if (is_pinned) catalog = call_catalog(request);
   try {
-    store_pin_files(cluster, catalog, entry, is_pinned, timeout);
+    request.stale_pin_holders = store_pin_files(cluster, catalog, entry, is_pinned, timeout);
   } catch (const Error& error) {
     throw_error(error.get_code(), "the catalog lists {:?} as pinned, but its pin file is not {}: {}", entry.directory,
                 is_pinned ? "written" : "removed", error.what());
   }
   if (is_pinned) return;
-  call_catalog(request);
-  if (entry.origin != CheckpointOrigin::kPeriodic || entry.holders.empty()) return;
-  const std::vector<ServerInfo> servers = list_reachable_servers(cluster, timeout);
-  for (const std::string& name : entry.holders) {
-    if (find_element(servers, name, &ServerInfo::name) == nullptr)
-      write_warning("server {:?} is not reachable, and may keep its pin file; repeat this if it returns", name);
-  }
+  catalog = call_catalog(request);
+  // The managers do not store them before an upgrade is finalized.
+  const CatalogEntry* unpinned = find_element(catalog.checkpoints, entry.directory, &CatalogEntry::directory);
+  if (unpinned == nullptr || !unpinned->stale_pin_holders.empty()) return;
+  for (const std::string& name : request.stale_pin_holders)
+    write_warning("server {:?} is not reachable, and may keep its pin file; repeat this if it returns", name);
 }
 
 }  // namespace chainps

@@ -5,10 +5,12 @@
 #include <thread>
 
 #include "checkpoint/coordinator.h"
+#include "checkpoint_tools/file_client.h"
 #include "checkpoint_tools/remote_files.h"
 #include "client/blocking_calls.h"
 #include "os/location.h"
 #include "os/unix_time.h"
+#include "wire/record_file.h"
 
 namespace chainps {
 namespace {
@@ -29,6 +31,40 @@ Status run_attempt(EventLoop& loop, const CheckpointCoordinator& coordinator, Du
   return *coordinator.get_outcome();
 }
 
+/// Has the servers copy the manifest of an attempt that too few have confirmed. Returns how many have it then.
+size_t spread_manifest(EventLoop& loop, const std::vector<ServerInfo>& servers, const std::string& directory,
+                       const Manifest& manifest, const std::stop_token& stop_token) {
+  RecordReader reader;
+  reader.supply_bytes(encode_manifest_file(manifest));
+  reader.read_frame();
+  KeepFileRequest request{directory, std::string(kManifestName), reader.get_byte_count(), reader.get_checksum()};
+  while (true) {
+    std::vector<FileCall> calls;
+    calls.reserve(servers.size());
+    for (const ServerInfo& server : servers) calls.push_back({server, encode_message(request)});
+    run_file_calls(loop, calls, kCheckpointSilenceTimeout, stop_token);
+    std::erase_if(calls, [](const FileCall& call) { return !call.response.status.is_ok(); });
+    if (calls.empty() || request.source) return calls.size();
+    request.source = make_endpoint(calls.front().server);
+  }
+}
+
+/// Completes such an attempt, because its manifest refuses every other in the directory. Returns false if no reachable
+/// server has that.
+bool try_complete_publication(EventLoop& loop, const ClusterFile& cluster, const CheckpointOptions& options,
+                              const Manifest& manifest, Duration timeout, const std::stop_token& stop_token) {
+  const size_t required_count = options.is_shared || manifest.source.servers.size() < 3 ? 1 : 2;
+  for (const TimePoint deadline = loop.get_time() + timeout; loop.get_time() < deadline;
+       std::this_thread::sleep_for(kMaxAttemptDelay)) {
+    const StatusResponse status = fetch_status(cluster, timeout);
+    if (status.map.cluster_id != manifest.source.cluster_id) return false;
+    const size_t count =
+        spread_manifest(loop, status.list_reachable_servers(), options.directory, manifest, stop_token);
+    if (count == 0 || count >= required_count) return count > 0;
+  }
+  throw_error(StatusCode::kUnavailable, "only one server has the manifest of {:?}", options.directory);
+}
+
 /// Sets the fields of `options` that follow from `cluster` and `directory`.
 Manifest run_attempts(const ClusterFile& cluster, const std::filesystem::path& directory, Duration timeout,
                       const std::stop_token& stop_token, CheckpointOptions options) {
@@ -41,10 +77,16 @@ Manifest run_attempts(const ClusterFile& cluster, const std::filesystem::path& d
       return check_shared_directory(cluster, map, options.directory, manifest, kSharedCheckTimeout);
     };
   }
+  std::optional<Manifest> unconfirmed_manifest;
   for (TimePoint deadline = TimePoint::max();;) {
     CheckpointCoordinator coordinator(loop, cluster.managers, options);
     const Status status = run_attempt(loop, coordinator, timeout, stop_token);
     if (status.is_ok()) return coordinator.get_manifest();
+    if (coordinator.may_be_published() && status.code == StatusCode::kUnavailable)
+      unconfirmed_manifest = coordinator.get_manifest();
+    if (unconfirmed_manifest && (status.code == StatusCode::kUnavailable || status.code == StatusCode::kConflict) &&
+        try_complete_publication(loop, cluster, options, *unconfirmed_manifest, timeout, stop_token))
+      return *std::move(unconfirmed_manifest);
     // Invariant: all attempts save one model. After a restore, the next would lack the pushes that preceded the call.
     options.cluster_id = coordinator.get_cluster_id();
     if (status.code != StatusCode::kResourceExhausted) {

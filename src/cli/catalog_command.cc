@@ -3,7 +3,7 @@
 #include "base/containers.h"
 #include "base/text.h"
 #include "checkpoint/catalog.h"
-#include "checkpoint/file_calls.h"
+#include "checkpoint_tools/file_client.h"
 #include "checkpoint_tools/remote_files.h"
 #include "checkpoint_tools/removal.h"
 #include "cli/commands.h"
@@ -28,7 +28,7 @@ FileStates survey_checkpoints(const ClusterFile& cluster, const CheckpointCatalo
     }
   }
   EventLoop loop(cluster.read_credentials());
-  for (const FileCallBatch batch(loop, calls, timeout); !batch.is_done();) loop.run_iteration(timeout);
+  run_file_calls(loop, calls, timeout);
   FileStates states;
   auto call = calls.begin();
   for (const CatalogEntry& entry : entries) {

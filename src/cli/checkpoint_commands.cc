@@ -7,7 +7,6 @@
 #include "checkpoint_tools/remote_files.h"
 #include "cli/commands.h"
 #include "cli/options.h"
-#include "cli/queue_rollback.h"
 #include "client/blocking_calls.h"
 #include "manager/restore.h"
 #include "os/unix_time.h"
@@ -76,7 +75,8 @@ void add_restore_command(CLI::App& app) {
   const auto options = std::make_shared<RestoreOptions>(RestoreOptions{.report_progress = print_progress});
   const auto run_restore = [options](const ClusterArguments& arguments) {
     options->timeout = arguments.timeout;
-    const Manifest manifest = restore_with_current_shards(arguments.cluster_file, *options);
+    options->cluster_file = arguments.cluster_file;
+    const Manifest manifest = restore_checkpoint(ClusterFile::read(arguments.cluster_file), *options);
     print_checkpoint(options->verifies_only ? "Verified" : "Restored", manifest, options->location);
   };
   CLI::App& command = add_cluster_command(app, "restore", "Replace the model of a cluster by a checkpoint", run_restore,
@@ -147,10 +147,10 @@ void add_rollback_command(CLI::App& app) {
         .expected_id = entry.id,
         .range_count = static_cast<uint32_t>(fetch_status(cluster, arguments.timeout).map.ranges.size()),
         .timeout = arguments.timeout,
-        .report_progress = print_progress};
+        .report_progress = print_progress,
+        .cluster_file = arguments.cluster_file};
     if (*skips_data) options.select_kept_tables = select_skipping_queue_tables;
-    const Manifest manifest = *skips_data ? restore_checkpoint(cluster, options)
-                                          : restore_with_current_shards(arguments.cluster_file, options);
+    const Manifest manifest = restore_checkpoint(cluster, options);
     print_checkpoint("Rolled back to", manifest, options.location);
   };
   CLI::App& command = add_cluster_command(app, "rollback", "Undo the training since a checkpoint, without a restart",

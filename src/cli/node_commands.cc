@@ -187,6 +187,7 @@ void wait_for_joining_members(const ClusterFile& cluster, uint32_t member_index,
 
 void run_manager(const ControlNodeArguments& arguments, ManagerOptions options, bool may_run_etcd) {
   options.cluster = ClusterFile::read(arguments.cluster_file);
+  options.cluster_file = std::filesystem::absolute(arguments.cluster_file);
   options.manager_index = choose_manager_index(arguments, options.cluster);
   const bool runs_etcd = may_run_etcd && options.manager_index < options.cluster.etcd_peers.size();
   if (runs_etcd) std::ignore = find_etcd_executable();

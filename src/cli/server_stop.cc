@@ -8,6 +8,7 @@
 #include "base/containers.h"
 #include "base/error.h"
 #include "base/log.h"
+#include "checkpoint_tools/last_copies.h"
 #include "cli/drain.h"
 #include "cli/status_report.h"
 #include "client/blocking_calls.h"
@@ -43,6 +44,7 @@ class StopDrain {
     throw_if_ended();
     const std::jthread watcher = start_watcher();
     const auto check_status = [this](const StatusResponse& status) {
+      has_successors_ = has_successors(status);
       enforce_limits();
       throw_if_ended();
       check_progress(status);
@@ -59,6 +61,9 @@ class StopDrain {
       }
     }
   }
+
+  /// Whether the cluster continued without this server, as far as the drain has seen.
+  [[nodiscard]] bool has_seen_successors() const { return has_successors_; }
 
  private:
   /// A call to the managers may take seconds, which the save must not wait for.
@@ -111,6 +116,7 @@ class StopDrain {
   const TerminationSignals& signals_;
   const TimePoint deadline_;
   MoveProgress progress_{TimePoint::clock::now(), process_.get_id()};
+  bool has_successors_ = false;
   std::mutex mutex_;  // Protects the members below.
   bool is_saving_ = false;
   std::optional<std::string_view> end_reason_;
@@ -170,16 +176,21 @@ void save_replicas(ServerProcess& process, const ClusterFile& cluster) {
 
 void stop_server_on_signal(ServerProcess& process, const ClusterFile& cluster, const TerminationSignals& signals,
                            Duration grace_period) {
+  bool may_have_last_copy = false;
   if (signals.wait_for_signal() != SIGINT) {
     write_log("draining before the exit; a second signal skips the drain");
+    StopDrain drain(process, signals, grace_period);
     try {
-      StopDrain(process, signals, grace_period).wait_for_completion(cluster);
+      drain.wait_for_completion(cluster);
     } catch (const std::exception& error) {
       write_warning("stopping without a complete drain: {}", error.what());
+      may_have_last_copy = drain.has_seen_successors();
     }
   }
-  if (!process.saves_replicas()) return write_warning("exiting without saving, because of --no-save");
-  save_replicas(process, cluster);
+  process.saves_replicas() ? save_replicas(process, cluster)
+                           : write_warning("exiting without saving, because of --no-save");
+  // The managers replace its replicas, after which nothing else tells that its disk is still needed.
+  if (may_have_last_copy) check_no_last_copy(cluster, kStopCallTimeout / 2);
 }
 
 }  // namespace chainps

@@ -103,6 +103,7 @@ std::string format_status_json(const StatusReport& report, const Json& additions
   const CatalogStatus& catalog = response.catalog;
   document["awaits_checkpoint"] = response.map.awaits_checkpoint();
   document["checkpoint_error"] = catalog.periodic_error.empty() ? Json() : Json(catalog.periodic_error);
+  document["checkpoint_warning"] = catalog.checkpoint_warning.empty() ? Json() : Json(catalog.checkpoint_warning);
   document["handover_error"] = catalog.handover_error.empty() ? Json() : Json(catalog.handover_error);
   if (!report.local_nodes.empty()) {
     document["managers"] = describe_local_nodes(report.local_nodes, NodeRole::kManager);

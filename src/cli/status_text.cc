@@ -70,6 +70,7 @@ std::string format_checkpoint(const StatusReport& report) {
     text += fmt::format("First start servers on the data directories of {}, which may have every push.\n",
                         report.response.map.format_names(servers));
   }
+  if (!checkpoint && !report.response.catalog.checkpoint_warning.empty()) return text + "No checkpoint is complete.\n";
   if (!checkpoint) return text + "No checkpoint has been saved.\n";
   return text + "A restore drops the pushes since that checkpoint on all ranges:\n" + format_restore_steps(report);
 }
@@ -90,6 +91,8 @@ std::string format_warnings(const StatusReport& report) {
   }
   if (const std::string& error = report.response.catalog.periodic_error; !error.empty())
     text += fmt::format("Warning: the last periodic checkpoint failed: {}\n", replace_control_characters(error));
+  if (const std::string& warning = report.response.catalog.checkpoint_warning; !warning.empty())
+    text += fmt::format("Warning: {}\n", replace_control_characters(warning));
   if (const std::string handover = describe_handover(report.response); !handover.empty())
     text += fmt::format("Warning: {}\n", replace_control_characters(handover));
   for (const std::string& endpoint : report.response.silent_etcd_endpoints)

@@ -44,6 +44,7 @@ void CatalogService::handle_frame(ConnectionId connection, Buffer frame) {
     status = validate_manifest(*request->manifest);
   }
   if (!status.is_ok()) return loop_.send_frame(connection, encode_message(CatalogResponse{request->call_id, status}));
+  if (node_.get_map().active_version < CheckpointCatalog::kExtensionVersion) request->stale_pin_holders.clear();
   ++pending_count_;
   boost::asio::post(thread_, [this, connection, request = *std::move(request)] {
     loop_.post([this, connection, response = answer_request(request)] {
@@ -55,7 +56,8 @@ void CatalogService::handle_frame(ConnectionId connection, Buffer frame) {
 
 CatalogResponse CatalogService::answer_request(const CatalogRequest& request) try {
   const auto apply_request = [&](CheckpointCatalog& catalog) {
-    if (request.is_pinned) throw_if_error(catalog.record_pin(request.directory, *request.is_pinned));
+    if (request.is_pinned)
+      throw_if_error(catalog.record_pin(request.directory, *request.is_pinned, request.stale_pin_holders));
     if (!request.manifest) return;
     throw_if_error(
         catalog.record_saved(request.directory, CheckpointOrigin::kManual, *request.manifest, request.is_shared));

@@ -3,11 +3,17 @@
 #include <functional>
 #include <mutex>
 
-#include "checkpoint/catalog.h"
-#include "manager/etcd_client.h"
+#include "manager/catalog_record.h"
 #include "wire/admin_messages.h"
 
 namespace chainps {
+
+/// What the servers have of the latest checkpoint.
+struct CheckpointAudit {
+  CheckpointParent latest;           // The rest is void once another is the latest.
+  std::string restorable_directory;  // Of the newest checkpoint whose files are not lost. May be empty.
+  std::string warning;
+};
 
 /// Blocking access to the checkpoint catalog in etcd. Thread-safe. The methods throw Error.
 class CatalogStore {
@@ -29,17 +35,20 @@ class CatalogStore {
   // These only add to the status.
   void report_handover(uint64_t progress_bytes, std::string error);
   void report_examined_keepers(std::vector<ServerId> keepers);
+  void report_audit(CheckpointAudit audit);
 
  private:
   void report_status();
 
   std::mutex mutex_;
   EtcdClient etcd_;
+  CatalogRecord record_;
   StatusHandler status_handler_;
   CheckpointCatalog catalog_;  // As last read.
   uint64_t handover_bytes_ = 0;
   std::string handover_error_;
   std::vector<ServerId> examined_keepers_;
+  CheckpointAudit audit_;
 };
 
 }  // namespace chainps

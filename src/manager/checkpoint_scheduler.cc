@@ -38,7 +38,7 @@ void relocate_checkpoints(CheckpointCatalog& catalog, const std::filesystem::pat
 
 void remove_obsolete_checkpoints(const ClusterFile& cluster, CatalogStore& store,
                                  const CheckpointCatalog& catalog) try {
-  std::vector<CheckpointParent> targets;
+  std::vector<CatalogEntry> targets;
   std::vector<RemovalOutcome> outcomes;
   const std::vector<CatalogEntry> entries = catalog.list_obsolete_entries();
   for (const CatalogEntry& entry : entries | std::views::reverse) {  // The older ones have resisted an earlier removal.
@@ -48,7 +48,7 @@ void remove_obsolete_checkpoints(const ClusterFile& cluster, CatalogStore& store
         !is_in_directory(entry.directory, cluster.checkpoint_directory)) {
       outcomes.push_back({.target = {entry.id, entry.directory}, .has_other_checkpoint = true});
     } else {
-      targets.push_back({entry.id, entry.directory});
+      targets.push_back(entry);
     }
   }
   std::ranges::move(remove_checkpoints(cluster, targets), std::back_inserter(outcomes));

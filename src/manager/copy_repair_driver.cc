@@ -83,8 +83,7 @@ void CopyRepairDriver::repair_checkpoint(const ClusterMap& map, const CatalogEnt
     // A download may have begun after the removal had passed its server.
     const CheckpointCatalog catalog = store_.get_last_catalog();
     const bool is_listed = find_element(catalog.checkpoints, entry.directory, &CatalogEntry::directory) != nullptr;
-    if (entry.origin == CheckpointOrigin::kPeriodic && !is_listed)
-      remove_checkpoints(cluster_, {{entry.id, entry.directory}});
+    if (entry.origin == CheckpointOrigin::kPeriodic && !is_listed) remove_checkpoints(cluster_, {entry});
     return;
   }
   // Space or an intact source does not return by itself, and each attempt writes the file.

@@ -64,9 +64,13 @@ StoreResult EtcdClient::read_record(const std::string& key) {
 }
 
 StoreResult EtcdClient::compare_and_swap(const std::string& key, const std::string& expected_value,
-                                         const std::string& new_value) {
+                                         const std::string& new_value,
+                                         const std::map<std::string, std::string>& records) {
   return call_with_retries([&](EtcdKeyspace& keyspace) {
-    return record_swap(key, new_value, keyspace.compare_and_swap(key, expected_value, new_value));
+    std::vector<nlohmann::json> operations;
+    operations.reserve(records.size());
+    for (const auto& [other_key, record] : records) operations.push_back(keyspace.make_put(other_key, record));
+    return record_swap(key, new_value, keyspace.compare_and_swap(key, expected_value, new_value, operations));
   });
 }
 

@@ -36,7 +36,9 @@ class EtcdClient {
   bool is_term_confirmed();
 
   StoreResult read_record(const std::string& key);
-  StoreResult compare_and_swap(const std::string& key, const std::string& expected_value, const std::string& new_value);
+  /// If it swaps, it stores `records`, which must have less than 512 KiB, in the same transaction.
+  StoreResult compare_and_swap(const std::string& key, const std::string& expected_value, const std::string& new_value,
+                               const std::map<std::string, std::string>& records = {});
   /// Like a swap of the map, but it also starts a new generation, without owner numbers and tables.
   /// It stores `records`, which must be small, in the same transaction.
   StoreResult replace_cluster(const std::string& expected_map_record, const std::string& new_map_record,

@@ -1,10 +1,6 @@
 #include "manager/handover_driver.h"
 
-#include "base/containers.h"
 #include "base/error.h"
-#include "base/log.h"
-#include "checkpoint_tools/file_client.h"
-#include "os/location.h"
 #include "os/polling.h"
 #include "wire/codec.h"
 
@@ -15,7 +11,6 @@ namespace {
 constexpr Duration kHandoverPollInterval = 25ms;
 /// Of the catalog, and of a handover that has failed.
 constexpr Duration kHandoverRepeatInterval = 500ms;
-constexpr Duration kListingTimeout = 3s;
 
 }  // namespace
 
@@ -49,48 +44,19 @@ void HandoverDriver::release_servers(const std::stop_token& stop_token) {
     repeat_time = TimePoint::clock::now() + kHandoverRepeatInterval;
     store_.report_handover(handover.count_progress_bytes(), error_);
   }
-  examined_servers_.clear();
   error_.clear();
   store_.report_handover(0, error_);
-}
-
-// Invariant: a server is released only once the catalog lists every checkpoint of its cluster that it has. etcd may
-// have lost the entries of those that precede a recovery of the map.
-void HandoverDriver::refill_catalog(const ClusterMap& map, const ServerInfo& server) {
-  if (map.recoveries.empty() || examined_servers_.contains({server.id, map.recoveries.back().tag})) return;
-  EventLoop loop(cluster_.read_credentials());
-  FileClient client(loop, server, kListingTimeout);
-  const std::string root = resolve_location(cluster_.checkpoint_directory.native());
-  const ListFilesRequest request{cluster_.is_shared_location(root) ? "" : root, /*lists_checkpoints=*/true};
-  for (const std::string& directory : client.call_server(encode_message(request)).names) {
-    if (cluster_.is_shared_location(directory) ||
-        find_element(catalog_.checkpoints, directory, &CatalogEntry::directory) != nullptr)
-      continue;
-    Manifest manifest;
-    try {
-      manifest = read_manifest_file(client.open_file({directory, std::string(kManifestName)}), kManifestName);
-    } catch (const Error& error) {
-      if (error.get_code() == StatusCode::kUnavailable || error.get_code() == StatusCode::kTimeout) throw;
-      continue;  // It is no checkpoint, or has been deleted.
-    }
-    if (manifest.source.cluster_id != map.cluster_id ||
-        manifest.source.map_version > map.recoveries.back().base_version)
-      continue;
-    catalog_ = store_.update_catalog(
-        [&](CheckpointCatalog& catalog) { catalog.record_found(directory, manifest, server.name); });
-    write_log("server {:?} has checkpoint {:?}, which the catalog lacked", server.name, directory);
-  }
-  examined_servers_.emplace(server.id, map.recoveries.back().tag);
 }
 
 Status HandoverDriver::run_handover(CheckpointHandover& handover, const ClusterMap& map,
                                     const HandoverServers& servers) try {
   leaving_ids_.clear();
   for (const ServerInfo& server : servers.leaving) leaving_ids_.push_back(server.id);
+  // Invariant: a server is released only once the catalog lists every checkpoint of its cluster that it has.
   for (const ServerInfo& server : servers.leaving) {
-    if (map.is_available(server.id) && server.protocol_version >= ListFilesRequest::kCheckpointListVersion)
-      refill_catalog(map, server);
+    if (map.is_available(server.id)) refiller_.refill_from_server(map, server);
   }
+  if (!map.recoveries.empty()) catalog_ = store_.get_last_catalog();
   // An entry with holders is on their disks, whatever checkpoint_storage is now.
   const auto is_shared = [this](const CatalogEntry& entry) {
     return entry.holders.empty() && cluster_.is_shared_location(entry.directory);

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "checkpoint/handover.h"
-#include "manager/catalog_store.h"
+#include "manager/catalog_refiller.h"
 #include "net/event_loop.h"
 
 namespace chainps {
@@ -23,8 +23,6 @@ class HandoverDriver {
   void release_servers(const std::stop_token& stop_token);
   /// Returns the failure that keeps a server, if there is one.
   Status run_handover(CheckpointHandover& handover, const ClusterMap& map, const HandoverServers& servers);
-  /// Lists the checkpoints of `server` whose entries etcd may have lost. Throws Error if it must be repeated.
-  void refill_catalog(const ClusterMap& map, const ServerInfo& server);
   void run_loop(EventLoop& loop, const CheckpointHandover& handover, const std::function<bool()>& condition,
                 const std::stop_token& stop_token);
 
@@ -34,8 +32,7 @@ class HandoverDriver {
   CheckpointCatalog catalog_;          // As last read.
   std::vector<ServerId> leaving_ids_;  // Of the running handover.
   std::string error_;                  // Of the last handover.
-  /// The leaving servers that refill_catalog() has examined, each with the tag of the map's last recovery.
-  std::set<std::pair<ServerId, uint64_t>> examined_servers_;
+  CatalogRefiller refiller_{cluster_, store_, CatalogRefiller::Scope::kOwnDisks};
   TimePoint check_time_;
   std::jthread thread_;
 };

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "etcd/stop_token.h"
+#include "manager/catalog_auditor.h"
 #include "manager/catalog_service.h"
 #include "manager/checkpoint_scheduler.h"
 #include "manager/copy_repair_driver.h"
@@ -61,8 +62,9 @@ struct ManagerProcess::State {
         handovers(options.cluster, catalog.get_store(), std::bind_front(&State::query_draining_map, this)),
         copy_repairs(options.cluster, catalog.get_store(),
                      [this] { return query_loop(loop, [this] { return node.get_map(); }); }),
+        auditor(options.cluster, catalog.get_store(), std::bind_front(&State::query_status, this)),
         restores(
-            options.cluster, generation, std::bind_front(&State::query_unfinished_restore, this),
+            options.cluster, options.cluster_file, generation, std::bind_front(&State::query_unfinished_restore, this),
             [this](const RestoreStatus& status) { loop.post([this, status] { node.set_restore_status(status); }); }) {
     loop.post([this] { loop.set_polling_interval(kPollingInterval); });
     listener.start({{&loop, &stop_tokens}});
@@ -117,6 +119,7 @@ struct ManagerProcess::State {
   CheckpointScheduler checkpoints;
   HandoverDriver handovers;
   CopyRepairDriver copy_repairs;
+  CatalogAuditor auditor;
   RestoreDriver restores;
 };
 

@@ -15,11 +15,12 @@ class EtcdClient;
 
 struct ManagerOptions {
   ClusterFile cluster;
-  uint32_t manager_index = 0;         // This manager's index among the cluster file's manager addresses.
-  std::string listen_address;         // Empty: derived from its address in the cluster file.
-  uint16_t metrics_port = 0;          // 0: the port after that of `listen_address`.
-  bool allows_unsaved_model = false;  // See ManagerSettings.
-  std::function<void()> on_ready;     // Runs, if set, on any thread whenever /ready begins to succeed.
+  uint32_t manager_index = 0;          // This manager's index among the cluster file's manager addresses.
+  std::string listen_address;          // Empty: derived from its address in the cluster file.
+  uint16_t metrics_port = 0;           // 0: the port after that of `listen_address`.
+  bool allows_unsaved_model = false;   // See ManagerSettings.
+  std::function<void()> on_ready;      // Runs, if set, on any thread whenever /ready begins to succeed.
+  std::filesystem::path cluster_file;  // That of `cluster`, for the client that finishes a rollback.
 };
 
 inline ManagerSettings get_manager_settings(const ClusterFile& cluster, bool allows_unsaved_model = false) {

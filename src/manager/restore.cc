@@ -4,6 +4,7 @@
 #include "checkpoint_tools/verification.h"
 #include "client/blocking_calls.h"
 #include "manager/etcd_records.h"
+#include "manager/restore_follow_up.h"
 #include "manager/restore_request.h"
 #include "os/polling.h"
 
@@ -106,6 +107,8 @@ Manifest restore_checkpoint(const ClusterFile& cluster, const RestoreOptions& op
   }
   RestoreFollower(cluster, restore.origin, options.timeout, options.report_progress)
       .wait_until_finished(restore.lacks_servers ? 24h : 0h);
+  EtcdClient etcd(cluster, options.timeout);
+  run_restore_follow_up(cluster, options.cluster_file, etcd, options.timeout, options.report_progress);
   if (!restore.temporary_checkpoint.empty()) remove_temporary_checkpoint(cluster, restore.temporary_checkpoint);
   return std::move(restore.manifest);
 }

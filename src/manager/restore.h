@@ -21,8 +21,8 @@ struct RestoreOptions {
   bool verifies_only = false;
   Duration timeout = kCheckpointTimeout;  // For each wait without progress.
   ProgressReporter report_progress;       // Optional.
-  /// Optional. Runs once the checkpoint is verified, shortly before it replaces the cluster.
-  std::function<void(const Manifest&)> before_replacement;
+  /// If set, the queues keep the shards that were added since the checkpoint, and their seals.
+  std::filesystem::path cluster_file;
   /// Optional. Returns those of a checkpoint's tables that keep their current state, or their absence. That takes a
   /// temporary checkpoint of the running cluster, and pushes after it are undone in these tables too.
   std::function<std::vector<TableId>(const std::vector<TableRecord>&)> select_kept_tables;

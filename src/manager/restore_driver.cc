@@ -3,10 +3,11 @@
 #include <fmt/ranges.h>
 
 #include "base/log.h"
-#include "checkpoint/catalog.h"
 #include "checkpoint/loader.h"
 #include "checkpoint_tools/share_coordinator.h"
+#include "manager/catalog_record.h"
 #include "manager/etcd_records.h"
+#include "manager/restore_follow_up.h"
 #include "membership/store/map_record.h"
 #include "os/polling.h"
 #include "os/unix_time.h"
@@ -29,7 +30,7 @@ void store_tables(EtcdClient& etcd, std::span<const TableRecord> tables) {
 }
 
 void record_restored_checkpoint(EtcdClient& etcd, const RestoreRequest& request) {
-  update_record<CheckpointCatalog>(etcd, CheckpointCatalog::kKey, [&](CheckpointCatalog& catalog) {
+  CatalogRecord().update_catalog(etcd, [&](CheckpointCatalog& catalog) {
     catalog.record_restored(request.location, request.checkpoint, request.unix_time_s);
   });
 }
@@ -51,9 +52,11 @@ void poll_source(ShareCoordinator& coordinator, const LoadSource& source, const 
 
 }  // namespace
 
-RestoreDriver::RestoreDriver(ClusterFile cluster, std::shared_ptr<EtcdGeneration> generation,
-                             StatusSource status_source, StatusHandler status_handler)
+RestoreDriver::RestoreDriver(ClusterFile cluster, std::filesystem::path cluster_file,
+                             std::shared_ptr<EtcdGeneration> generation, StatusSource status_source,
+                             StatusHandler status_handler)
     : cluster_(std::move(cluster)),
+      cluster_file_(std::move(cluster_file)),
       status_source_(std::move(status_source)),
       status_handler_(std::move(status_handler)),
       etcd_(cluster_) {
@@ -63,7 +66,7 @@ RestoreDriver::RestoreDriver(ClusterFile cluster, std::shared_ptr<EtcdGeneration
 
 void RestoreDriver::drive_restore(const std::stop_token& stop_token) {
   std::optional<StatusResponse> status = status_source_();
-  if (!status) return;
+  if (!status) return finish_follow_up();
   // A manager that has just started does not know yet that an earlier restore has ended.
   if (const auto owner = read_record<OwnerNumber>(etcd_, kOwnersKey); owner != 0 && owner != kOwnerDuringRestore)
     return;
@@ -74,6 +77,7 @@ void RestoreDriver::drive_restore(const std::stop_token& stop_token) {
       progress.restore_generation != origin.restore_generation) {
     return status_handler_({.problem = "etcd no longer has its request; repeat it", .has_failed = true});
   }
+  follow_up_time_.reset();
   store_tables(etcd_, request.tables);
   record_restored_checkpoint(etcd_, request);
 
@@ -109,6 +113,17 @@ void RestoreDriver::drive_restore(const std::stop_token& stop_token) {
   const StoreResult result =
       etcd_.compare_and_swap(kOwnersKey, encode_record(kOwnerDuringRestore), encode_record(kRestoreOwner));
   if (result.status.is_ok()) write_log("restored {:?}", request.location);
+}
+
+void RestoreDriver::finish_follow_up() {
+  constexpr Duration kCommandDelay = 2s;
+  constexpr Duration kCallTimeout = 3s;  // It delays the manager's stop.
+  may_have_follow_up_ = may_have_follow_up_ && has_restore_follow_up(etcd_);
+  if (!may_have_follow_up_) return;
+  if (!follow_up_time_) follow_up_time_ = TimePoint::clock::now() + kCommandDelay;
+  if (TimePoint::clock::now() < *follow_up_time_) return;
+  run_restore_follow_up(cluster_, cluster_file_, etcd_, kCallTimeout,
+                        [](const std::string& line) { write_log("{}", line); });
 }
 
 // Invariant: only a cluster that has never admitted a worker is replaced without an operator. If this one admits

@@ -14,22 +14,32 @@
 #include "checkpoint_tools/removal.h"
 #include "checkpoint_tools/verification.h"
 #include "client/blocking_calls.h"
+#include "manager/catalog_record.h"
 #include "manager/etcd_records.h"
+#include "manager/restore_follow_up.h"
 #include "membership/store/map_record.h"
 #include "os/location.h"
 #include "os/polling.h"
 #include "os/random_id.h"
 #include "os/unix_time.h"
+#include "queue/queue_store.h"
 #include "ring/placement.h"
 #include "rows/memory_source.h"
 
 namespace chainps {
 namespace {
 
+/// Bounds the files that a killed command, or a restore that never finishes, keeps in another cluster's directory.
+constexpr int64_t kFileHoldLifetimeS = 86'400;
+
+bool has_common_manager(const ClusterFile& cluster, const CheckpointSource& source) {
+  return std::ranges::find_first_of(cluster.managers, source.manager_addresses) != cluster.managers.end();
+}
+
 /// Whether the managers of `cluster` once had the map of `source`, and etcd now has the older `stored_map`, or none.
 bool is_source_map_lost(const ClusterFile& cluster, const CheckpointSource& source, const ClusterMap& stored_map) {
   // A restore into another deployment replaces none of the servers of `source`.
-  if (std::ranges::find_first_of(cluster.managers, source.manager_addresses) == cluster.managers.end()) return false;
+  if (!has_common_manager(cluster, source)) return false;
   if (stored_map.origin.restore_generation != source.restore_generation)
     return stored_map.origin.restore_generation < source.restore_generation;
   return stored_map.cluster_id != source.cluster_id || stored_map.version < source.map_version;
@@ -43,11 +53,13 @@ class RestoreSubmission {
   RestoreSubmission& operator=(const RestoreSubmission&) = delete;
   ~RestoreSubmission() {
     if (may_be_submitted_ || !may_have_hold_) return;
+    store_file_hold(cluster_, follow_up_.hold, /*is_held=*/false, /*uses_servers=*/!is_offline_);
     if (request_.kept_tables && !has_inherited_tables()) remove_temporary_checkpoint(cluster_, temporary_location_);
     try {
       constexpr Duration kReleaseTimeout = 2s;
       EtcdClient etcd(cluster_, kReleaseTimeout);
-      edit_catalog(etcd, [this](CheckpointCatalog& catalog) { catalog.release_hold(temporary_location_); });
+      catalog_record_.update_catalog(etcd,
+                                     [this](CheckpointCatalog& catalog) { catalog.release_hold(temporary_location_); });
     } catch (const std::exception& error) {
       write_warning("the managers keep {:?} for up to a day: {}", request_.location, error.what());
     }
@@ -69,14 +81,16 @@ class RestoreSubmission {
       read_manifest();
       read_chain(etcd);
       hold_chain(etcd, initial_map.cluster_id);
+      store_file_hold(cluster_, follow_up_.hold, /*is_held=*/true, /*uses_servers=*/!is_offline_);
       verify_checkpoint();
       check_catalog_entry(etcd);
     }
+    finish_earlier_follow_up(etcd);
     if (options_.select_kept_tables) save_kept_tables(etcd);
-    request_.id = generate_random_id();
+    follow_up_.restore_id = request_.id = generate_random_id();
     find_live_servers();
     wait_for_requested_servers();
-    if (options_.before_replacement && !live_servers_.empty()) options_.before_replacement(manifest_);
+    read_queues(etcd);
     // Servers that start during the wait below are only the first of a cluster that was down.
     const bool is_in_place = count_serving_servers() >= cluster_.replica_count;
     const TimePoint deadline = TimePoint::clock::now() + options_.timeout;
@@ -155,23 +169,23 @@ class RestoreSubmission {
       if (is_offline_) throw;
       chain = download_chain(cluster_, request_.location, manifest_, options_.timeout);
     }
-    const auto catalog = read_record<CheckpointCatalog>(etcd, CheckpointCatalog::kKey);
+    const CheckpointCatalog catalog = catalog_record_.read_catalog(etcd);
     for (const auto& [location, manifest] : chain) {
       chain_.push_back(make_saved_entry(find_listed_spelling(catalog, location, manifest.id),
                                         CheckpointOrigin::kRestored, manifest));
+      // The catalog's hold does not bind the managers of another cluster.
+      const CatalogEntry* entry = find_element(catalog.checkpoints, manifest.id, &CatalogEntry::id);
+      if (is_periodic_directory(location) && !has_common_manager(cluster_, manifest.source) &&
+          (entry == nullptr || entry->origin != CheckpointOrigin::kPeriodic))
+        follow_up_.hold.directories.push_back(location);
     }
     request_.location = chain_.front().directory;
-  }
-
-  template <class Edit>
-  static void edit_catalog(EtcdClient& etcd, const Edit& edit) {
-    update_record<CheckpointCatalog>(etcd, CheckpointCatalog::kKey, edit);
   }
 
   /// Invariant: the hold precedes the verification, so no verified file is removed before the restore has ended.
   void hold_chain(EtcdClient& etcd, ClusterId cluster_id, bool is_verified = false) {
     may_have_hold_ = true;
-    edit_catalog(etcd, [&, unix_time_s = get_unix_time_s()](CheckpointCatalog& catalog) {
+    catalog_record_.update_catalog(etcd, [&, unix_time_s = get_unix_time_s()](CheckpointCatalog& catalog) {
       throw_if_error(catalog.record_hold(temporary_location_, cluster_id, unix_time_s, chain_));
       if (is_verified) catalog.record_verified(chain_);
     });
@@ -180,6 +194,35 @@ class RestoreSubmission {
   void verify_checkpoint() {
     verifier_.emplace(cluster_, request_.location, manifest_, [this] { return list_reachable_servers(); });
     row_counts_ = verifier_->verify_files();
+  }
+
+  /// The managers may not have added the shards of an interrupted command yet.
+  void finish_earlier_follow_up(EtcdClient& etcd) const try {
+    constexpr Duration kFollowUpTimeout = 10s;
+    if (options_.cluster_file.empty() || is_offline_) return;
+    run_restore_follow_up(cluster_, options_.cluster_file, etcd, std::min(options_.timeout, kFollowUpTimeout), {});
+  } catch (const Error& error) {
+    write_warning("cannot finish the previous restore: {}", error.what());
+  }
+
+  /// Invariant: an unfinished restore has no readable queue, so the next takes over the shards of its follow-up.
+  void read_queues(EtcdClient& etcd) {
+    if (options_.select_kept_tables || select_queue_tables(manifest_.tables).empty()) return;
+    follow_up_.checkpoint_cluster = manifest_.source.cluster_id;
+    std::string failure = live_servers_.empty() ? "no server runs" : "a restore is unfinished";
+    try {
+      if (!options_.cluster_file.empty() && !live_servers_.empty() && !is_restore_unfinished(etcd))
+        return void(follow_up_.queues = read_current_queues(options_.cluster_file, manifest_, options_.timeout));
+    } catch (const Error& error) {
+      failure = error.what();
+    }
+    if (auto earlier = read_record<RestoreFollowUp>(etcd, RestoreFollowUp::kKey);
+        earlier.checkpoint_cluster == follow_up_.checkpoint_cluster)
+      follow_up_.queues = std::move(earlier.queues);
+    if (!options_.report_progress || (!follow_up_.queues.empty() && is_restore_unfinished(etcd))) return;
+    options_.report_progress(fmt::format(
+        "The queues have only the shards of the checkpoint ({}). Add any later ones, and any later seal, again.",
+        failure));
   }
 
   /// Returns the location of a checkpoint of the current tables. An unfinished rollback has no tables to save, but its
@@ -228,8 +271,8 @@ class RestoreSubmission {
   }
 
   /// The only reachable copy may be on a server that was down when its path was reused.
-  void check_catalog_entry(EtcdClient& etcd) const {
-    const auto catalog = read_record<CheckpointCatalog>(etcd, CheckpointCatalog::kKey);
+  void check_catalog_entry(EtcdClient& etcd) {
+    const CheckpointCatalog catalog = catalog_record_.read_catalog(etcd);
     const CatalogEntry* entry = find_element(catalog.checkpoints, request_.location, &CatalogEntry::directory);
     if (entry == nullptr || !entry->is_saved() || entry->holders.empty() || entry->id == CheckpointId{} ||
         entry->id == manifest_.id || entry->unix_time_s < manifest_.unix_time_s)
@@ -382,6 +425,8 @@ class RestoreSubmission {
     conditional_etcd.require_generation(token);
     try {
       write_record(conditional_etcd, RestoreRequest::kKey, request_);
+      if (!follow_up_.queues.empty() || !follow_up_.hold.directories.empty())
+        write_record(conditional_etcd, RestoreFollowUp::kKey, follow_up_);
     } catch (const Error&) {
       if (read_token() == token) throw;
       return false;
@@ -405,6 +450,8 @@ class RestoreSubmission {
   StatusResponse status_;
   std::vector<ServerInfo> live_servers_;
   RestoreRequest request_;
+  RestoreFollowUp follow_up_{.hold = {{}, CheckpointId{generate_random_id()}, get_unix_time_s() + kFileHoldLifetimeS}};
+  CatalogRecord catalog_record_;
 };
 
 }  // namespace

@@ -14,6 +14,7 @@
 #include "client/blocking_calls.h"
 #include "etcd/configuration.h"
 #include "launcher/readiness.h"
+#include "manager/catalog_record.h"
 #include "manager/etcd_records.h"
 #include "manager/manager_process.h"
 #include "manager/restore.h"
@@ -165,10 +166,17 @@ FileDescriptor lock_run_for_task(const RunOptions& options) {
 }
 
 void save_catalog(const RunOptions& options, const ClusterFile& cluster, std::string& saved_record) {
-  const StoreResult result = EtcdClient(cluster).read_record(CheckpointCatalog::kKey);
-  if (!result.status.is_ok() || result.value.empty() || result.value == saved_record) return;
-  write_file_atomically(options.run_directory / kCatalogName, result.value);
-  saved_record = result.value;
+  CheckpointCatalog catalog;
+  try {
+    EtcdClient etcd(cluster);
+    catalog = CatalogRecord().read_catalog(etcd);
+  } catch (const Error&) {
+    return;  // The next call repeats it.
+  }
+  std::string record = encode_record(catalog);
+  if (catalog == CheckpointCatalog{} || record == saved_record) return;
+  write_file_atomically(options.run_directory / kCatalogName, record);
+  saved_record = std::move(record);
 }
 
 RunStart::RunStart(const RunOptions& options, TaskBoard& board, std::function<void()> pause)

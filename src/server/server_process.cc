@@ -78,6 +78,25 @@ size_t choose_file_thread_count(const ServerInfo& server) {
   return std::clamp<size_t>(reserved_count / 3 / server.thread_count, 2, FileJobPool::kMaxThreadCount);
 }
 
+/// Thread 0 keeps the directories of the server's manual checkpoints in a file of the data directory.
+CheckpointContext add_directory_list(CheckpointContext context, uint32_t thread_index,
+                                     const DataDirectoryLock& directory, FileSystem& data_files) {
+  static constexpr const char* kFileName = "checkpoint-paths";
+  if (thread_index != 0) return context;
+  if (const auto stored = directory.get_directory(); stored->has_file(kFileName)) {
+    context.manual_directories = decode_value<std::vector<std::string>>(stored->read_file(kFileName).get_bytes())
+                                     .value_or(std::vector<std::string>{});
+  }
+  context.store_manual_directories = [&data_files](const std::vector<std::string>& directories) {
+    Buffer content = Buffer::allocate(get_encoded_size(directories));
+    encode_value(directories, content.data());
+    data_files.replace_file(kFileName, std::move(content), [](const Status& status) {
+      if (!status.is_ok()) write_warning("cannot store the paths of the checkpoints: {}", status.message);
+    });
+  };
+  return context;
+}
+
 struct ServerThread {
   static constexpr size_t kMaxUploadCount = 8;
 
@@ -89,7 +108,8 @@ struct ServerThread {
         node(loop, memory, data_files, options),
         checkpoint_disk(loop, choose_file_thread_count(options.info), {}, &reservation),
         checkpoint_files(loop, checkpoint_disk, std::min(choose_file_thread_count(options.info), kMaxUploadCount)),
-        checkpoints({options.info, loop, checkpoint_files, node}) {}
+        checkpoints(add_directory_list({options.info, loop, checkpoint_files, node}, options.thread_index, directory,
+                                       data_files)) {}
 
   /// Returns once `task` has run on the thread.
   void run_task(const std::function<void()>& task) {

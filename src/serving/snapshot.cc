@@ -116,6 +116,29 @@ std::unique_ptr<Snapshot::Update> Snapshot::load_versions(CheckpointId checkpoin
   }
 }
 
+std::unique_ptr<Snapshot> Snapshot::preview_tables(const Update& update, const std::vector<std::string>& names) const {
+  std::unique_ptr<Snapshot> preview(new Snapshot(location_, selection_));
+  const auto lock = lock_for_reading();
+  for (const std::string& name : names) {
+    const RowMap& changes = *update.model.tables.at(name);
+    auto& copy = preview->model_.tables[name] =
+        std::make_unique<RowMap>(changes.get_id(), changes.get_spec(), changes.get_type());
+    const auto add_rows = [&](const RowMap& rows) {
+      if (rows.get_type() != copy->get_type() || rows.get_spec().dim != copy->get_spec().dim)
+        throw_error(StatusCode::kDataLoss, "table {:?} has another dtype or definition in the delta", name);
+      for (size_t index = 0; index < RowMap::kPartitionCount; ++index) {
+        copy->reserve_partition(index, rows, /*keeps_deletions=*/false);
+        copy->merge_partition(index, rows, /*keeps_deletions=*/false);
+      }
+    };
+    const auto current = model_.tables.find(name);
+    if (update.model.is_delta() && current != model_.tables.end() && current->second->get_id() == changes.get_id())
+      add_rows(*current->second);
+    add_rows(changes);
+  }
+  return preview;
+}
+
 void Snapshot::apply_update(Update& update) {
   const std::scoped_lock entry_lock(entry_mutex_);
   const std::scoped_lock lock(mutex_);

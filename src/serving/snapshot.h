@@ -30,6 +30,9 @@ class Snapshot {
 
   /// Returns null unless the publisher has another version. Pulls continue meanwhile.
   [[nodiscard]] std::unique_ptr<Update> load_update(const std::stop_token& stop_token = {}) const;
+  /// Returns a copy of the tables `names` as they would be after `update`, which must have them.
+  [[nodiscard]] std::unique_ptr<Snapshot> preview_tables(const Update& update,
+                                                         const std::vector<std::string>& names) const;
   /// Is atomic. `update` is the last result of load_update(), and receives the rows that are no longer needed.
   void apply_update(Update& update);
 

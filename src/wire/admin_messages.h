@@ -44,7 +44,7 @@ struct StalledRange {
   std::string reason;
 };
 
-/// The checkpoint that was last saved or restored.
+/// The checkpoint that was last saved or restored, or an earlier one if its files are lost.
 struct CheckpointStatus {
   std::string directory;
   Duration age{};
@@ -61,6 +61,7 @@ struct CatalogStatus {
   std::string handover_error;
   /// With checkpoints on the servers' own disks: the servers among which the manager has last completed their copies.
   std::optional<std::vector<ServerId>> examined_keepers;
+  std::string checkpoint_warning;  // Not empty if the servers lack files of the latest checkpoint.
 
   static constexpr std::array kEarlierFieldCounts = {4, 4, 4, 4};
 };

@@ -72,7 +72,7 @@ TEST_F(CheckpointRequestTest, NoRequestReachesAFileOutsideACheckpoint) {
 
 TEST_F(CheckpointRequestTest, NoLinkWithTheNameOfACheckpointFileReachesItsTarget) {
   const std::filesystem::path target = get_data_directory() / "link-target";
-  const std::string content = "Written by 'chainps checkpoints pin'.\n";  // A pin must not reveal an equal content.
+  const std::string content(kPinFileContent);  // A pin must not reveal an equal content.
   write_file_atomically(target, content, kPrivateFileMode);
   const std::filesystem::path source = get_data_directory() / "link-source";
   const Manifest manifest = save_checkpoint(cluster_file_, source);

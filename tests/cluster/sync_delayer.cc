@@ -1,13 +1,15 @@
 // An LD_PRELOAD library that delays each fsync and fdatasync by 30 ms, or by CHAINPS_SYNC_DELAY_MS, and each read-only
 // open of a checkpoint's range file by CHAINPS_OPEN_DELAY_MS. A process's first CHAINPS_MISSING_OPEN_COUNT such opens
 // fail with ENOENT. Once it has written CHAINPS_WRITE_LIMIT_BYTES in blocks of 16 KiB or more, each further such write
-// blocks until SIGKILL. If CHAINPS_WRITE_LIMIT_FLAG names a file, only the writes after its creation count.
+// blocks until SIGKILL. If CHAINPS_WRITE_LIMIT_FLAG names a file, only the writes after its creation count. With
+// CHAINPS_CRASHES_AT_MANIFEST=1, the process crashes instead of creating a manifest.
 #include <linux/fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <cerrno>
+#include <csignal>
 #include <cstdlib>
 #include <cstring>
 
@@ -38,6 +40,11 @@ extern "C" int open(const char* path, int flags, unsigned mode) {
     }
   }
   return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, flags, mode));
+}
+extern "C" int link(const char* source, const char* target) noexcept {
+  if (read_setting("CHAINPS_CRASHES_AT_MANIFEST", 0) != 0 && std::strstr(target, "/manifest") != nullptr)
+    kill(getpid(), SIGKILL);
+  return static_cast<int>(syscall(SYS_linkat, AT_FDCWD, source, AT_FDCWD, target, 0));
 }
 extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t byte_count, off_t offset) {
   static std::atomic<size_t> written_bytes = 0;

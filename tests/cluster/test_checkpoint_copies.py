@@ -2,16 +2,13 @@
 
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from harness import TIMEOUT_S, list_servers, run_chainps, wait_until
 from test_command_outcomes import OWN_DISK
 from test_etcd_members import run_trainer, wipe_directories
-from test_safe_drain import MANUAL_DIRECTORY, add_servers, list_checkpoints
-
-
-class LostCheckpointError(Exception):
-    pass
+from test_safe_drain import MANUAL_DIRECTORY, add_empty_servers, add_servers, list_checkpoints
+from test_shared_storage import set_disk_delays
 
 
 def start_with_checkpoint(cluster, server_count):
@@ -23,10 +20,7 @@ def start_with_checkpoint(cluster, server_count):
 
 
 def check_checkpoint(cluster):
-    try:
-        run_chainps("restore", MANUAL_DIRECTORY, "--verify-only", "--cluster", cluster.source_file)
-    except AssertionError as error:
-        raise LostCheckpointError from error
+    run_chainps("restore", MANUAL_DIRECTORY, "--verify-only", "--cluster", cluster.source_file)
 
 
 def count_copies(cluster):
@@ -76,19 +70,69 @@ def test_drain_after_a_wipe_of_etcd_hands_over_the_checkpoints(namespace_cluster
     wipe_directories(cluster, *cluster.managers)
     cluster.start_nodes(*cluster.managers)
     cluster.wait_until_ready()
-    add_servers(cluster, 3)
+    add_empty_servers(cluster, 3)
     cluster.run_command("drain", *names)
     cluster.kill_nodes(*names)
     check_checkpoint(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=LostCheckpointError, reason="the grace period ends the handover")
 def test_server_does_not_exit_with_success_while_it_has_the_last_copy(namespace_cluster):
     cluster = namespace_cluster
     names = start_with_checkpoint(cluster, 3)
-    for name in add_servers(cluster, 3):  # A blocked directory stands for a disk that is too slow.
-        (cluster.hosts[name].directory / "checkpoints").touch()
+    new_names = [cluster.add_server(thread_count=1) for _ in range(3)]
+    for name in new_names:  # A blocked directory stands for a disk that is too slow.
+        (cluster.hosts[name].directory / "checkpoints").mkdir()
+        (cluster.hosts[name].directory / "checkpoints/manual").touch()
+    cluster.start_nodes(*new_names)
+    cluster.wait_for_status(lambda status: set(new_names) <= set(list_servers(status, "serving")) and status["settled"])
     cluster.signal_nodes(signal.SIGTERM, *names)
     cluster.wait_for_status(lambda status: not set(names) & set(list_servers(status, "serving")))
-    if not any([cluster.processes[name].wait(TIMEOUT_S) for name in names]):  # noqa: C419 - it waits for all.
-        check_checkpoint(cluster)
+    assert [cluster.processes[name].wait(TIMEOUT_S) for name in names] == [1] * 3
+    assert all(MANUAL_DIRECTORY in cluster.read_log(name).splitlines()[-1] for name in names)
+    cluster.start_nodes(names[0])
+    cluster.wait_for_status(lambda status: names[0] in list_servers(status, "serving") + list_servers(status, "spare"))
+    check_checkpoint(cluster)
+
+
+def test_new_servers_get_a_copy_before_the_cluster_is_settled(namespace_cluster):
+    cluster = namespace_cluster
+    names = start_with_checkpoint(cluster, 3)
+    add_servers(cluster, 2)
+    wait_until(lambda: count_copies(cluster) >= 4)
+    cluster.kill_nodes(*names)
+    check_checkpoint(cluster)
+
+
+def test_drain_after_a_restart_and_a_wipe_of_etcd_finds_a_checkpoint_at_any_path(namespace_cluster):
+    cluster = namespace_cluster
+    names = start_with_checkpoint(cluster, 3)
+    cluster.run_command("checkpoint", "--output", location := f"{OWN_DISK}/elsewhere")
+    for name in names:
+        cluster.restart_nodes(name)
+        cluster.wait_until_ready()
+    cluster.kill_nodes(*cluster.managers)
+    wipe_directories(cluster, *cluster.managers)
+    cluster.start_nodes(*cluster.managers)
+    cluster.wait_until_ready()
+    add_empty_servers(cluster, 3)
+    cluster.run_command("drain", *names)
+    cluster.kill_nodes(*names)
+    run_chainps("restore", location, "--verify-only", "--cluster", cluster.source_file)
+
+
+def test_checkpoint_is_saved_although_two_servers_crash_during_its_manifest(namespace_cluster, monkeypatch):
+    cluster = namespace_cluster
+    names = start_with_checkpoint(cluster, 3)[:2]
+    with monkeypatch.context() as patch:
+        set_disk_delays(patch)
+        patch.setenv("CHAINPS_CRASHES_AT_MANIFEST", "1")
+        for name in names:
+            cluster.restart_nodes(name)
+            cluster.wait_until_ready()
+    with ThreadPoolExecutor() as executor:
+        save = executor.submit(cluster.run_command, "checkpoint", "--output", location := f"{OWN_DISK}/second")
+        assert [cluster.processes[name].wait(TIMEOUT_S) for name in names] == [-signal.SIGKILL] * 2
+        cluster.start_nodes(*names)
+        save.result()
+    assert len(list(cluster.directory.glob("*/second/manifest.chainps"))) >= 2
+    run_chainps("restore", location, "--verify-only", "--cluster", cluster.source_file)

@@ -5,7 +5,7 @@ import signal
 
 import numpy as np
 import pytest
-from harness import TIMEOUT_S, count_rows, run_chainps
+from harness import TIMEOUT_S, run_chainps
 
 import chainps
 
@@ -76,17 +76,24 @@ def test_failed_import_keeps_a_new_table_that_a_worker_has_trained(cluster, star
 @pytest.mark.xfail(
     reason="an import can neither reserve memory nor delete the rows that it has created",
     raises=AssertionError,
-    strict=False,
+    strict=True,
 )
 def test_import_that_runs_out_of_memory_changes_nothing(cluster, start_process, tmp_path):
     cluster.start("--memory-limit", "256MiB", "--threads", 1, ranges=3)
     path = tmp_path / "model.safetensors"
     save_file({"item": np.ones((ROW_COUNT, DIM), np.float16)}, path)
     with chainps.connect(cluster.file) as client:
-        table, other = (client.create_table(name, DIM) for name in ["item", "other"])
-        process = start_process("chainps", "import", path, "--cluster", cluster.file)
-        cluster.wait_for_status(lambda status: count_rows(status) > 0)
-        process.send_signal(signal.SIGSTOP)
+        other = client.create_table("other", DIM)
+        while True:
+            table = client.create_table("item", DIM)
+            process = start_process("chainps", "import", path, "--cluster", cluster.file)
+            while table.count_rows() == 0 and process.poll() is None:
+                pass
+            process.send_signal(signal.SIGSTOP)
+            if table.count_rows() < ROW_COUNT / 2:  # Otherwise it may have its memory already.
+                break
+            process.kill()
+            client.drop_table("item")
         with contextlib.suppress(chainps.ResourceExhaustedError):
             for ids in np.arange(300_000).reshape(-1, 5000):
                 other.assign(ids, np.ones((len(ids), DIM), np.float32))

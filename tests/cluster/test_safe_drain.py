@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+import tomllib
 
 import pytest
 from harness import TIMEOUT_S, call_etcd, get_error, list_servers, run_chainps, wait_until
@@ -40,6 +41,20 @@ def add_servers(cluster, count):
     return names
 
 
+def add_empty_servers(cluster, count):
+    """Deletes the further copies that they have received, so that only a handover can give them any."""
+    names = add_servers(cluster, count)
+    for address in tomllib.loads(cluster.file.read_text())["managers"]:
+        command = ["status", "--json", "--cluster", cluster.write_file_for_manager(address)]
+        wait_until(
+            lambda command=command: json.loads(run_chainps(*command).stdout),
+            lambda status: set(names) <= set(list_servers(status, "serving")) and status["settled"],
+        )
+    for name in names:
+        shutil.rmtree(cluster.hosts[name].directory / "checkpoints", ignore_errors=True)
+    return names
+
+
 def gather_all_checkpoints(cluster, output_directory):
     """Gathering verifies a copy of each range."""
     checkpoints = list_checkpoints(cluster)
@@ -53,7 +68,7 @@ def test_drain_hands_over_every_checkpoint(namespace_cluster, tmp_path):
     cluster = namespace_cluster
     names = start_with_checkpoints(cluster)
     locations = [entry["location"] for entry in list_checkpoints(cluster)]
-    new_names = add_servers(cluster, 3)
+    new_names = add_empty_servers(cluster, 3)
     # The command's cluster file has no etcd credentials, and a directory that the managers do not use.
     cluster.file.write_text(cluster.file.read_text().replace(f"{OWN_DISK}/checkpoints", f"{OWN_DISK}/outdated"))
     cluster.run_command("drain", *names)
@@ -71,7 +86,7 @@ def test_drain_hands_over_every_checkpoint(namespace_cluster, tmp_path):
 def test_scale_down_by_sigterm_hands_over_every_checkpoint(namespace_cluster, tmp_path, is_simultaneous):
     cluster = namespace_cluster
     names = start_with_checkpoints(cluster)
-    add_servers(cluster, 3)
+    add_empty_servers(cluster, 3)
     for group in [names] if is_simultaneous else [[name] for name in names]:
         cluster.signal_nodes(signal.SIGTERM, *group)
         assert [cluster.processes[name].wait(TIMEOUT_S) for name in group] == [0] * len(group)
@@ -81,7 +96,7 @@ def test_scale_down_by_sigterm_hands_over_every_checkpoint(namespace_cluster, tm
 def test_interrupted_drain_hands_over_every_checkpoint(namespace_cluster, tmp_path):
     cluster = namespace_cluster
     names = start_with_checkpoints(cluster)
-    new_names = add_servers(cluster, 3)
+    new_names = add_empty_servers(cluster, 3)
     blockers = [cluster.hosts[name].directory / "checkpoints" for name in new_names]
     for path in blockers:  # No server can receive a file, so the command cannot finish before the signal.
         path.touch()
@@ -102,7 +117,7 @@ def test_interrupted_drain_hands_over_every_checkpoint(namespace_cluster, tmp_pa
 def test_drain_fails_while_no_server_can_take_the_last_copy(namespace_cluster, tmp_path):
     cluster = namespace_cluster
     names = start_with_checkpoints(cluster)
-    new_names = add_servers(cluster, 3)
+    new_names = add_empty_servers(cluster, 3)
     hosts = [cluster.hosts[name] for name in new_names]
     for host in hosts:
         (host.directory / "checkpoints").mkdir()
@@ -124,7 +139,7 @@ def test_drain_fails_while_no_server_can_take_the_last_copy(namespace_cluster, t
 def test_drain_trusts_no_damaged_copy(namespace_cluster, tmp_path, damage):
     cluster = namespace_cluster
     drained_name, *other_names = start_with_checkpoints(cluster)
-    add_servers(cluster, 1)
+    add_empty_servers(cluster, 1)
     for name in other_names:
         for path in cluster.hosts[name].directory.glob("checkpoints/*/range-*"):
             if damage == "no manifest":
@@ -141,7 +156,7 @@ def test_drain_trusts_no_damaged_copy(namespace_cluster, tmp_path, damage):
 def test_drain_replaces_partial_copies(namespace_cluster, tmp_path):
     cluster = namespace_cluster
     names = start_with_checkpoints(cluster)
-    for new_name in add_servers(cluster, 3):
+    for new_name in add_empty_servers(cluster, 3):
         directory = cluster.hosts[new_name].directory / "checkpoints"
         for name in names:
             shutil.copytree(cluster.hosts[name].directory / "checkpoints", directory, dirs_exist_ok=True)
@@ -157,7 +172,7 @@ def test_drain_replaces_partial_copies(namespace_cluster, tmp_path):
 def test_drain_does_not_wait_for_a_deleted_checkpoint(namespace_cluster):
     cluster = namespace_cluster
     names = start_with_checkpoints(cluster)
-    add_servers(cluster, 3)
+    add_empty_servers(cluster, 3)
     for name in names:
         shutil.rmtree(cluster.hosts[name].directory / "checkpoints/manual")
     cluster.run_command("drain", *names)
@@ -166,7 +181,7 @@ def test_drain_does_not_wait_for_a_deleted_checkpoint(namespace_cluster):
 def test_drain_waits_for_a_paused_server_only_if_it_has_a_last_copy(namespace_cluster, tmp_path):
     cluster = namespace_cluster
     *names, last_name = start_with_checkpoints(cluster)
-    new_names = add_servers(cluster, 3)
+    new_names = add_empty_servers(cluster, 3)
     cluster.pause_nodes(names[0])
     cluster.wait_for_status(lambda status: list_servers(status, "evicted") == names[:1] and status["healthy"])
     cluster.run_command("drain", *names, "--timeout", 30)

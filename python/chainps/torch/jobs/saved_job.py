@@ -8,7 +8,7 @@ from torch.utils._pytree import tree_leaves
 
 from chainps._arguments import check_type
 from chainps.errors import ArgumentTypeError, ConflictError, NotFoundError
-from chainps.snapshot import JOB_PREFIX, Snapshot, job_loaders
+from chainps.snapshot import JOB_PREFIX, Snapshot, job_checkers, job_loaders
 from chainps.torch.jobs.record import JobRecord
 from chainps.torch.jobs.state import decode_state, load_state
 from chainps.torch.jobs.store import JobStore
@@ -25,16 +25,32 @@ def load_saved_objects(snapshot: Snapshot, name: str, objects: Mapping[str, Any]
             f"{snapshot.location} has no job {name!r}; its jobs are {sorted(jobs)}, and an export has only those of "
             "its option --job"
         )
-    store = JobStore(jobs[name])
+    states = _read_states(JobStore(jobs[name]), name, objects)
+    for key, value in objects.items():
+        load_state(key, value, states[key])
+    torch.clear_autocast_cache()
+
+
+def describe_missing_layers(snapshot: Snapshot, name: str, objects: Mapping[str, Any]) -> str | None:
+    """Returns why the job has not saved the layers that belong to the snapshot's rows yet, or None."""
+    store = JobStore(snapshot.get_table(JOB_PREFIX + name))
+    record = store.read_record()
+    try:
+        if record and (store.has_unapplied_writes(record) or store.read_loaded_table_ids(record.save_count)):
+            _read_states(store, name, objects)
+    except ConflictError as error:
+        return str(error)
+    return None
+
+
+def _read_states(store: JobStore, name: str, objects: Mapping[str, Any]) -> dict[str, Any]:
     record, content = store.read_record(), store.read_state()
     states = decode_state(content[: len(content) - sum(record.rank_state_sizes)]) if record and content else {}
     if not objects.keys() <= states.keys():
         raise NotFoundError(f"job {name!r} has saved the objects {sorted(states)}, got {sorted(objects)}")
     if record is not None and not is_keeping_rows():
         states |= _read_final_states(store, record, bool(tree_leaves([states[key] for key in objects])))
-    for key, value in objects.items():
-        load_state(key, value, states[key])
-    torch.clear_autocast_cache()
+    return states
 
 
 def _read_final_states(store: JobStore, record: JobRecord, has_local_state: bool) -> dict[str, Any]:
@@ -53,3 +69,4 @@ def _read_final_states(store: JobStore, record: JobRecord, has_local_state: bool
 
 
 job_loaders.append(load_saved_objects)
+job_checkers.append(describe_missing_layers)
