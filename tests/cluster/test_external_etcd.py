@@ -101,11 +101,13 @@ def test_managers_detect_a_snapshot_restore_after_other_requests(namespace_clust
     assert "waiting for servers [server-0]" in (status["etcd_error"] or "")
 
 
+@pytest.mark.large  # On a busy machine the answer to a challenge may be late, which only costs a confirmation.
 def test_restart_of_one_manager_at_a_time_needs_no_confirmation(namespace_cluster, etcd):
     cluster = namespace_cluster
     cluster.configure_nodes("--etcd", etcd.URL)
     cluster.start_nodes(*cluster.node_commands)
     cluster.wait_for_status(lambda status: status["healthy"])
+    wait_until(lambda: all("etcd is available" in cluster.read_log(name) for name in cluster.managers))
     recovery_count = cluster.get_status()["map_version"] // 10**9
     for name in cluster.managers:
         log_length = len(cluster.read_log(name))

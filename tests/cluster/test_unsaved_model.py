@@ -75,7 +75,7 @@ def test_removal_that_status_advises_keeps_the_one_intact_directory(
         shutil.rmtree(cluster.get_data_directory(name))
     cluster.start_nodes(*cluster.servers)
     cluster.wait_for_status(lambda status: len(list_servers(status, "serving") + list_servers(status, "spare")) == 3)
-    pattern = re.compile(r"stalled: .*chainps (remove --accept-data-loss(?: [0-9a-f]{16}){2})")
+    pattern = re.compile(r"stalled: .*chainps (remove --accept-data-loss(?: [0-9a-f]{16})+)")
     advice = wait_until(lambda: pattern.search(cluster.run_command("status").stdout))[1].split()
     assert set(advice[2:]) == erased_ids
     cluster.run_command(*advice)

@@ -122,7 +122,8 @@ class RebuildPlanner {
   ///
   /// Invariant: files never decide while another copy may return, because any number of disks can lack the entries
   /// after the last heartbeat. Only the orderly stop of a writer shows the managers where its epoch has ended.
-  /// A single disk decides only if the managers can check it against some index, and at most one other is empty.
+  /// A single disk decides only if at most one other is empty. Beside unreadable files, the managers must also have an
+  /// index with which to check it. An empty disk needs none, or a replaced machine would often need an operator.
   [[nodiscard]] bool has_quorum(const std::vector<Copy>& copies) const {
     std::set<ServerId> holders;
     std::set<uint64_t> erased_disks;
@@ -136,13 +137,11 @@ class RebuildPlanner {
       return !has_state(copies, CopyState::kAbsent) || is_bug_seeded("two_old_disks_decide") ||
              std::ranges::any_of(copies, std::bind_front(&ClusterMap::is_stopped, &map_), &Copy::writer);
     }
-    const auto is_missing = std::bind_front(&RebuildPlanner::is_unusable_and_not_removed, this);
+    const auto is_unreadable = [&](const Copy& copy) {
+      return copy.state == CopyState::kGone && !map_.is_removed(copy.writer);
+    };
     return !may_copy_return(copies) && erased_disks.size() <= 1 &&
-           (has_heard_index() || returns_ != AssumedReturns::kNone || std::ranges::none_of(copies, is_missing));
-  }
-
-  [[nodiscard]] bool is_unusable_and_not_removed(const Copy& copy) const {
-    return !copy.is_readable() && !map_.is_removed(copy.writer);
+           (has_heard_index() || returns_ != AssumedReturns::kNone || std::ranges::none_of(copies, is_unreadable));
   }
 
   /// Whether the map or this manager has an index that the rebuild must reach.
@@ -213,8 +212,8 @@ class RebuildPlanner {
     // If no copy is left, only an operator can end the wait, by removing the servers whose data is gone. After those,
     // that includes the writers of readable files, which are then known to be old: see may_all_be_old().
     const bool may_return = may_copy_return(copies);
-    const bool has_unusable_copy =
-        std::ranges::any_of(copies, std::bind_front(&RebuildPlanner::is_unusable_and_not_removed, this));
+    const bool has_unusable_copy = std::ranges::any_of(
+        copies, [&](const Copy& copy) { return !copy.is_readable() && !map_.is_removed(copy.writer); });
     RebuildPlan plan;
     for (const Copy& copy : copies) {
       const bool is_missing = may_return ? may_copy_return({copy})

@@ -113,6 +113,17 @@ TEST(DiskDurability, RecoversOnceAMachineThatDoesNotReturnIsRemoved) {
   });
 }
 
+// Expected failure: nothing shows that the other two disks have the pushes after the last heartbeat.
+TEST(DiskDurability, RecoversWithoutAMachineThatDoesNotReturn) {
+  Scenario scenario(make_durable_options(), /*seed=*/1, /*is_traced=*/false);
+  scenario.start();
+  cut_power_of_servers(scenario.cluster, scenario.scheduler.get_random());
+  for (SimulatedServer* server : scenario.cluster.list_stopped_servers()) {
+    if (server != &scenario.get_member(kTail)) scenario.cluster.restart_server(*server);
+  }
+  EXPECT_THROW(scenario.wait_for_repair(), Violation);
+}
+
 TEST(DiskDurability, SurvivesAPowerLossAfterASplit) {
   bool has_loaded_continuation = false;
   run_scenario(make_durable_options(), [&](Scenario& scenario) {

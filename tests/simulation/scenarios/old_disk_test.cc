@@ -279,6 +279,42 @@ TEST(EmptyDisk, OfTheLastServerToStopBlocksNothing) {
   });
 }
 
+/// The managers lose power with the last two members, one of which returns empty.
+void cut_power_of_pair_with_empty_disk(Scenario& scenario, bool is_other_disk_old) {
+  SimulatedServer& first = scenario.get_member(kTail);
+  first.crash();
+  scenario.wait_for_eviction(first);
+  scenario.train_for(200ms);
+  VirtualDisk& disk = scenario.get_member(kHead).data_disk;
+  const VirtualDisk::Image image = disk.take_image();
+  push_one_row(scenario);
+  for (Worker* worker : scenario.workload.list_live_workers()) worker->crash();
+  cut_power(scenario.cluster, scenario.scheduler.get_random());
+  if (is_other_disk_old) disk.restore_image(image);
+  scenario.get_member(kMiddle).data_disk.restore_image({});
+}
+
+SimulationOptions make_named_disk_options() {
+  SimulationOptions options = make_old_disk_options(3);
+  options.cluster.has_explicit_names = true;
+  return options;
+}
+
+TEST(EmptyDisk, OfOneOfTwoMembersNeedsNoOperatorAfterAPowerLossOfTheManagers) {
+  run_scenario(make_named_disk_options(),
+               [](Scenario& scenario) { cut_power_of_pair_with_empty_disk(scenario, /*is_other_disk_old=*/false); });
+}
+
+// Expected failure: no node can tell this from the previous test.
+TEST(EmptyDisk, BesideAnOldOneLosesNoPushAfterAPowerLossOfTheManagers) {
+  Scenario scenario(make_named_disk_options(), /*seed=*/1, /*is_traced=*/false);
+  scenario.start();
+  cut_power_of_pair_with_empty_disk(scenario, /*is_other_disk_old=*/true);
+  scenario.end_faults();
+  scenario.wait_for_repair();
+  EXPECT_THROW(scenario.finish(), Violation);
+}
+
 TEST(EmptyDisk, TwoOfThemDoNotProveThatTheThirdIsCurrent) {
   for (const uint32_t server_count : {3, 6}) {
     run_scenario(make_old_disk_options(server_count), [](Scenario& scenario) {
