@@ -30,9 +30,7 @@ EtcdContinuity::EtcdContinuity(const ClusterFile& cluster)
     threads_.emplace_back([this, &member](const std::stop_token& stop_token) { poll_member(member, stop_token); });
   };
   std::ranges::for_each(members_, start_thread);
-  // An idle connection to an HTTP proxy outlives the member. Only the managers' own etcd cannot have such a proxy,
-  // because it uses mutual TLS with a private CA.
-  if (!may_have_proxy_) std::ranges::for_each(idle_members_, start_thread);
+  std::ranges::for_each(idle_members_, start_thread);
 }
 
 void EtcdContinuity::poll_member(Member& member, const std::stop_token& stop_token) {
@@ -64,7 +62,8 @@ void EtcdContinuity::poll_member(Member& member, const std::stop_token& stop_tok
     }
     std::unique_lock lock(mutex_);
     // Behind a proxy, only a failed poll reveals a restart, and a paused manager makes none.
-    if (may_have_proxy_ && TimePoint::clock::now() - member.poll_start_time > kMaxPollGap)
+    if (may_have_proxy_ && member.idle_member != nullptr &&
+        TimePoint::clock::now() - member.poll_start_time > kMaxPollGap)
       member.first_term = member.latest_term = 0;
     member.poll_start_time = start_time;
     member.was_down_at_start = member.was_down_at_start.value_or(is_down);
@@ -105,8 +104,10 @@ bool EtcdContinuity::has_majority_kept_running(uint64_t old_term, uint64_t new_t
     return member.first_term <= old_term && member.latest_term >= new_term &&
            member.poll_start_time >= unproven_term_time_;
   };
+  // An idle connection to an HTTP proxy outlives the member. Only the managers' own etcd cannot have such a proxy,
+  // because it uses mutual TLS with a private CA.
   const auto has_kept_running = [&](const Member& member) {
-    return spans_terms(member) || spans_terms(*member.idle_member);
+    return spans_terms(member) || (!may_have_proxy_ && spans_terms(*member.idle_member));
   };
   std::unique_lock lock(mutex_);
   for (Member& member : members_) member.is_poll_requested = member.idle_member->is_poll_requested = true;
@@ -123,9 +124,18 @@ bool EtcdContinuity::is_trusted(const Member& member) const {
 void EtcdContinuity::extend_confirmed_time() {
   std::vector<TimePoint> times;
   times.reserve(members_.size());
-  for (const Member& member : members_) times.push_back(is_trusted(member) ? member.poll_start_time : TimePoint{});
+  const auto get_time = [&](const Member& member) { return is_trusted(member) ? member.poll_start_time : TimePoint{}; };
+  for (const Member& member : members_) times.push_back(std::max(get_time(member), get_time(*member.idle_member)));
   std::ranges::sort(times, std::greater());
   confirmed_time_ = std::max(confirmed_time_, times[times.size() / 2]);
+}
+
+bool EtcdContinuity::has_lost_proof() const {
+  const std::scoped_lock lock(mutex_);
+  const auto is_untrusted = [&](const Member& member) {
+    return member.first_term != 0 && !is_trusted(member) && !is_trusted(*member.idle_member);
+  };
+  return may_have_proxy_ && 2 * std::ranges::count_if(members_, is_untrusted) > std::ssize(members_);
 }
 
 bool EtcdContinuity::has_own_proof_of_no_restore() {

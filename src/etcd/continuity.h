@@ -21,8 +21,7 @@ inline constexpr const char* kEtcdChallengeKey = "etcd-challenge";
 ///
 /// Either begins a new Raft term. A connection that has stayed open since the previous term proves that its member has
 /// not restarted, and a majority of such members has every committed write. One thread keeps each connection.
-/// A poll that times out in a partition closes its connection, so each member of the managers' own etcd has a second
-/// one that stays idle.
+/// A poll that times out in a partition closes its connection, so each member has a second one that stays idle.
 ///
 /// A snapshot restore of an external etcd begins a new log, which may reach the recorded term and index again. An
 /// unchanged term therefore needs a proof too: a connection of some manager that has stayed open since a confirmation.
@@ -33,6 +32,9 @@ class EtcdContinuity {
   /// Returns the current term once it is recorded. Before recording it, calls `handle_restart` unless it has that
   /// proof. Returns nullopt while another manager may still provide the proof. Throws kUnavailable.
   std::optional<uint64_t> confirm_term(EtcdKeyspace& keyspace, const std::function<void()>& handle_restart);
+  /// Whether most members answer only on connections that prove nothing. Call confirm_term() again at once then, while
+  /// the other managers still have their proofs.
+  [[nodiscard]] bool has_lost_proof() const;
   /// Returns the endpoints that have not answered on their current connection. Thread-safe.
   [[nodiscard]] std::vector<std::string> list_silent_endpoints() const;
 

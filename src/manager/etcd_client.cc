@@ -130,6 +130,7 @@ StoreResult EtcdClient::call_member(EtcdConnection& connection, const EtcdOperat
   }
   if (generation_) keyspace.require_generation(generation_->pin_token(keyspace));
   if (!continuity_) return operation(keyspace);
+  if (continuity_->has_lost_proof()) confirmed_term_.reset();
   const auto mark_map = [&] { mark_stored_map(keyspace, RecoveryCause::kRestart); };
   for (;; confirmed_term_.reset()) {
     if (!confirmed_term_) confirmed_term_ = continuity_->confirm_term(keyspace, mark_map);

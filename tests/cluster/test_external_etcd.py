@@ -1,6 +1,8 @@
 """Clusters that use an etcd which chainps does not run."""
 
 import shutil
+import signal
+import time
 
 import pytest
 from counting_workers import check_counts, run_workers, wait_for_steps
@@ -20,7 +22,8 @@ class ExternalEtcd:
     def restart(self, *options):
         self.host.kill_processes()
         urls = ["--listen-client-urls=http://0.0.0.0:2379", f"--advertise-client-urls={self.URL}"]
-        self.host.start_process("etcd", "--data-dir", self.data_directory, *urls, *options, log_name="etcd")
+        command = ["etcd", "--data-dir", self.data_directory, *urls, *options]
+        self.process = self.host.start_process(*command, log_name="etcd")
         self.run_etcdctl("get", "key")
 
     def run_etcdctl(self, *arguments):
@@ -114,6 +117,20 @@ def test_restart_of_one_manager_at_a_time_needs_no_confirmation(namespace_cluste
         cluster.restart_nodes(name)
         wait_until(lambda name=name, length=log_length: "etcd is available" in cluster.read_log(name)[length:])
     assert cluster.wait_for_status(lambda status: status["healthy"])["map_version"] // 10**9 == recovery_count
+
+
+def test_server_that_crashes_during_a_pause_of_etcd_is_replaced(namespace_cluster, etcd):
+    cluster = namespace_cluster
+    cluster.configure_nodes("--etcd", etcd.URL)
+    cluster.start_nodes(*cluster.node_commands)
+    wait_until(lambda: all("etcd is available" in cluster.read_log(name) for name in cluster.managers))
+    cluster.wait_for_status(lambda status: status["healthy"])
+    etcd.process.send_signal(signal.SIGSTOP)
+    cluster.kill_nodes("server-0")
+    cluster.wait_for_status(lambda status: status["silent_etcd_endpoints"])  # The polls have timed out.
+    time.sleep(1)  # Those of the other managers too.
+    etcd.process.send_signal(signal.SIGCONT)
+    cluster.wait_for_status(lambda status: not status["etcd_error"] and list_servers(status, "crashed"))
 
 
 def test_managers_detect_a_snapshot_restore_that_keeps_the_cluster_id(namespace_cluster, etcd, tmp_path):
