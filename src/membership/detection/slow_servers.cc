@@ -34,6 +34,8 @@ constexpr Duration kSlowServerTimeout = 12s;
 constexpr Duration kUrgentSlowServerTimeout = 2s;
 /// This lag halves that timeout, because the calls that wait for the eviction must end within 2 s.
 constexpr double kSevereLagMs = 200;
+/// With this lag and a collapsed throughput, calls take seconds. `own_lag_ms` has already lasted for about 2 s.
+constexpr double kStallingLagMs = 500;
 // Shares of the cluster's throughput before the server's links began to lag.
 constexpr double kUrgentThroughputShare = 2.0 / 3;
 /// Below it, the cluster is faster without the server even if no spare replaces it.
@@ -175,23 +177,25 @@ void SlowServerDetector::handle_tick(TimePoint now, Duration interval) {
     Record& record = records_[id];
     record.is_due = false;
     if (!server.is_available()) {
-      update_evicted_server(id, record, interval);
+      update_evicted_server(id, record, now, interval);
       continue;
     }
     record.remaining_exclusion = {};
     record.is_replaced = record.is_replaced && server.state == ServerState::kSpare;
-    if (const auto slowness = slow_servers.find(id); slowness != slow_servers.end() && !is_needed(id)) {
+    if (const auto slowness = slow_servers.find(id); slowness != slow_servers.end()) {
       const ServerSpeed& speed = survey.get_speeds().at(id);
       const size_t slow_count = count_equally_slow_servers(survey, slow_servers, id);
       const bool has_spare = count_replacements(id) >= slow_count;
       const bool has_collapsed = has_throughput_below(kCollapsedThroughputShare, record);
       const bool is_faulty = speed.own_lag_ms > 0 && !is_saturated(speed, has_collapsed);
-      if (has_spare || (is_faulty && slow_count == 1 && can_redistribute(id))) {
+      const bool is_stalling = has_collapsed && speed.own_lag_ms > 0 && speed.lag_ms >= kStallingLagMs &&
+                               has_pending_requests(map_, servers_, id);
+      if (!is_needed(id, is_stalling) && (has_spare || (is_faulty && slow_count == 1 && can_redistribute(id)))) {
         const bool limits_throughput =
             has_throughput_below(kUrgentThroughputShare, record) && has_pending_requests(map_, servers_, id);
         const bool is_urgent = has_spare && (slowness->second.is_packet_loss || limits_throughput);
         record.slow_time = std::min(record.slow_time + interval, kSlowServerTimeout);
-        record.is_due = record.slow_time >= choose_slow_server_timeout(speed, is_urgent);
+        record.is_due = is_stalling || record.slow_time >= choose_slow_server_timeout(speed, is_urgent);
         record.reason = fmt::format("{}{}", kSlowReasonPrefix, slowness->second.cause);
         continue;
       }
@@ -208,12 +212,14 @@ bool SlowServerDetector::has_slow_verdict(ServerId server) const {
 }
 
 // An eviction for another reason keeps `slow_time`, because a slow server also falls silent now and then.
-void SlowServerDetector::update_evicted_server(ServerId server, Record& record, Duration interval) {
+void SlowServerDetector::update_evicted_server(ServerId server, Record& record, TimePoint now, Duration interval) {
   if (!record.is_replaced && has_slow_verdict(server)) {
     if (is_bug_seeded("no_exclusion_backoff")) exclusion_ = {};
     exclusion_ = std::clamp(2 * exclusion_, kMinExclusion, kMaxExclusion);
-    record = {
-        .reason = map_.find_server(server)->failure_reason, .remaining_exclusion = exclusion_, .is_replaced = true};
+    record = {.reason = map_.find_server(server)->failure_reason,
+              .remaining_exclusion = exclusion_,
+              .is_replaced = true,
+              .eviction_time = now};
   }
   // While it holds replicas, it would catch up and take its tokens back.
   if (record.remaining_exclusion > 0s && map_.count_held_ranges(server) == 0)
@@ -222,8 +228,15 @@ void SlowServerDetector::update_evicted_server(ServerId server, Record& record, 
 
 // Invariant: an exclusion delays no repair or rebuild, because a slow replica is better than none. Nor does it leave
 // the share of a failed server to the others, which may lack the capacity. A spare would have filled that vacancy.
-bool SlowServerDetector::is_needed(ServerId server) const {
+bool SlowServerDetector::is_needed(ServerId server, bool may_replace_slow_server) const {
+  const auto get_eviction_time = [&](ServerId id) {
+    const auto record = records_.find(id);
+    const bool is_recorded = record != records_.end() && record->second.is_replaced && has_slow_verdict(id);
+    return is_recorded ? record->second.eviction_time : TimePoint::max();
+  };
   const auto is_vacancy = [&](ServerId other) {
+    // Of two slow servers, the one that was evicted first returns. The fault has probably moved.
+    if (may_replace_slow_server && get_eviction_time(other) < get_eviction_time(server)) return false;
     const auto view = servers_.find(other);
     return other != server && (view == servers_.end() || view->second.state != ServerState::kServing);
   };

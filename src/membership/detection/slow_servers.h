@@ -45,11 +45,13 @@ class SlowServerDetector {
     double unimpaired_throughput = 0;  // The decaying peak of the throughput since its links began to lag.
     Duration remaining_exclusion{};
     bool is_replaced = false;
+    TimePoint eviction_time;  // Of a replaced server.
   };
 
-  void update_evicted_server(ServerId server, Record& record, Duration interval);
+  void update_evicted_server(ServerId server, Record& record, TimePoint now, Duration interval);
   [[nodiscard]] bool has_slow_verdict(ServerId server) const;
-  [[nodiscard]] bool is_needed(ServerId server) const;
+  /// With `may_replace_slow_server`, the vacancy of a server that was evicted as slow before it does not count.
+  [[nodiscard]] bool is_needed(ServerId server, bool may_replace_slow_server = true) const;
   /// Returns the number of spares that could replace `server` now.
   [[nodiscard]] size_t count_replacements(ServerId server) const;
   /// Whether the other servers could take the replicas of `server` now.

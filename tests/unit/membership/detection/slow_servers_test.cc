@@ -180,6 +180,37 @@ TEST_F(SlowServerDetectorTest, EvictsWithoutASpareOnlyIfTheThroughputHasCollapse
   EXPECT_NE(run_for(1s), "");
 }
 
+TEST_F(SlowServerDetectorTest, EvictsWithoutASpareAsSoonAsCallsTakeSeconds) {
+  set_state(kSpare, ServerState::kCrashed);
+  suspect_.lag = 1s;
+  set_bytes_per_second(10 * kMiB);
+  EXPECT_EQ(run_for(1500ms), "");
+  EXPECT_NE(run_for(1s), "");
+}
+
+TEST_F(SlowServerDetectorTest, AServerThatStallsCallsChangesPositionsWithOneThatWasSlowEarlier) {
+  const auto evict_as_slow = [this](ServerId server) {
+    for (RangeConfig& range : map_.ranges) {
+      const auto is_substitute = [&](ServerId other) { return map_.is_available(other) && !range.has_member(other); };
+      std::ranges::replace(range.members, server, *std::ranges::find_if(map_.ring, is_substitute));
+    }
+    set_state(server, ServerState::kEvicted);
+    map_.find_server(server)->failure_reason = "it is slow: its links lag";
+  };
+  constexpr ServerId kEarlier{6};
+  set_state(kSpare, ServerState::kCrashed);
+  evict_as_slow(kEarlier);
+  EXPECT_EQ(run_for(1s), "");
+  suspect_.lag = 1s;
+  set_bytes_per_second(10 * kMiB);
+  ASSERT_NE(run_for(3s), "");
+  EXPECT_NE(detector_.describe_exclusion(kEarlier), "");
+  evict_as_slow(kSuspect);
+  run_for(kHeartbeatInterval);
+  EXPECT_EQ(detector_.describe_exclusion(kEarlier), "");
+  EXPECT_NE(detector_.describe_exclusion(kSuspect), "");
+}
+
 TEST_F(SlowServerDetectorTest, EvictsNobodyWhileSubstitutesHoldTheReplicasOfAFailedServer) {
   for (RangeConfig& range : map_.ranges) std::ranges::replace(range.members, ServerId{6}, kSpare);
   set_state(kSpare, ServerState::kServing);
