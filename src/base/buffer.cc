@@ -29,6 +29,9 @@ constexpr size_t kMinBurstBytes = 16 * kMiB;
 constexpr std::chrono::seconds kBurstReleaseInterval{5};
 
 std::atomic<size_t> referenced_bytes = 0;
+/// A slot also holds the header of its block.
+constexpr size_t kBurstSlotBytes = 64 + Buffer::kBlockBytes;
+constinit BurstArena burst_arena{kBurstSlotBytes};
 
 /// The block from which a thread slices its small buffers.
 struct SmallBufferSource {
@@ -67,7 +70,7 @@ class Buffer::BlockPool {
       if (std::byte* slot = arena->try_acquire_slot()) return new (slot) Block{.capacity = capacity};
     }
     if (capacity == kBlockBytes && referenced_bytes >= kMinBurstBytes) {
-      if (const auto slot = burst_arena_.try_acquire_slot()) {
+      if (const auto slot = burst_arena.try_acquire_slot()) {
         schedule_burst_release();
         return new (slot->memory) Block{.capacity = capacity, .burst_slot_index = slot->index};
       }
@@ -77,12 +80,13 @@ class Buffer::BlockPool {
   }
 
   static void release_block(Block* block) {
-    if (block->burst_slot_index) return burst_arena_.release_slot(*block->burst_slot_index);
+    if (block->burst_slot_index) return burst_arena.release_slot(*block->burst_slot_index);
     if (HugePageArena* arena = arena_; arena != nullptr && arena->try_release_slot(block)) return;
     if (!is_pooled_capacity(block->capacity) || !try_push(block)) operator delete(block, kAlignment);
   }
 
  private:
+  static_assert(sizeof(Block) + kBlockBytes == kBurstSlotBytes);
   static constexpr std::align_val_t kAlignment{alignof(Block)};
 
   /// Returning gigabytes to the system would stall an event loop, so a thread does it.
@@ -93,7 +97,7 @@ class Buffer::BlockPool {
       std::thread([] {
         while (true) {
           std::this_thread::sleep_for(kBurstReleaseInterval);
-          burst_arena_.release_idle_groups();
+          burst_arena.release_idle_groups();
         }
       }).detach();
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): later bursts still reuse the memory.
@@ -126,7 +130,6 @@ class Buffer::BlockPool {
 
   static inline std::atomic<HugePageArena*> arena_ = nullptr;
   static inline std::atomic_flag is_arena_requested_;
-  static inline constinit BurstArena burst_arena_{sizeof(Block) + kBlockBytes};
   static inline std::atomic<pid_t> burst_release_pid_ = 0;  // The process that has the thread.
   static inline std::mutex mutex_;
   static inline std::array<Block*, kMaxPoolBytes / kBlockBytes> blocks_;
@@ -171,6 +174,8 @@ Buffer Buffer::compact() const {
 }
 
 void Buffer::reserve_blocks(size_t byte_count) { BlockPool::request_arena(byte_count); }
+
+BurstArena& get_buffer_burst_arena() { return burst_arena; }
 
 size_t Buffer::get_referenced_bytes() { return referenced_bytes.load(std::memory_order_relaxed); }
 

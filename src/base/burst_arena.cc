@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <bit>
 
 namespace chainps {
@@ -40,18 +41,29 @@ std::byte* BurstArena::map_group(size_t group_index) {
 
 void BurstArena::release_idle_groups() {
   for (size_t group_index = 0; group_index < kMaxGroupCount; ++group_index) {
-    std::atomic<Use>& use = uses_[group_index];
-    if (use == Use::kReleased) continue;
-    // Invariant: no slot is in use while its pages are released. A full mask keeps other threads out of the group.
-    uint64_t empty_mask = 0;
-    if (use.exchange(Use::kIdle) == Use::kRecent ||
-        !used_masks_[group_index].compare_exchange_strong(empty_mask, UINT64_MAX)) {
-      continue;
-    }
-    if (std::byte* memory = memories_[group_index]) madvise(memory, kGroupBytes, MADV_DONTNEED);
-    use = Use::kReleased;
-    used_masks_[group_index] = 0;
+    Use use = Use::kRecent;
+    if (!uses_[group_index].compare_exchange_strong(use, Use::kIdle) && use == Use::kIdle)
+      release_if_empty(group_index);
   }
+}
+
+void BurstArena::release_empty_groups() {
+  for (size_t group_index = 0; group_index < kMaxGroupCount; ++group_index) {
+    if (uses_[group_index] != Use::kReleased) release_if_empty(group_index);
+  }
+}
+
+size_t BurstArena::count_resident_bytes() const {
+  return kGroupBytes * std::ranges::count_if(uses_, [](Use use) { return use != Use::kReleased; });
+}
+
+// Invariant: no slot is in use while its pages are released. A full mask keeps other threads out of the group.
+void BurstArena::release_if_empty(size_t group_index) {
+  uint64_t empty_mask = 0;
+  if (!used_masks_[group_index].compare_exchange_strong(empty_mask, UINT64_MAX)) return;
+  if (std::byte* memory = memories_[group_index]) madvise(memory, kGroupBytes, MADV_DONTNEED);
+  uses_[group_index] = Use::kReleased;
+  used_masks_[group_index] = 0;
 }
 
 }  // namespace chainps

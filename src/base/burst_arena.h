@@ -31,8 +31,10 @@ class BurstArena {
   std::optional<Slot> try_acquire_slot();
   void release_slot(uint32_t index);
   /// Returns the pages of the empty groups that no slot was taken from since the previous call.
-  /// One thread at a time may call it.
   void release_idle_groups();
+  /// The same for all empty groups.
+  void release_empty_groups();
+  [[nodiscard]] size_t count_resident_bytes() const;
 
  private:
   static constexpr size_t kMaxGroupCount = 1024;
@@ -42,11 +44,15 @@ class BurstArena {
 
   /// Returns null if the system refuses the mapping.
   std::byte* map_group(size_t group_index);
+  void release_if_empty(size_t group_index);
 
   size_t slot_bytes_;
   std::array<std::atomic<uint64_t>, kMaxGroupCount> used_masks_{};
   std::array<std::atomic<std::byte*>, kMaxGroupCount> memories_{};
   std::array<std::atomic<Use>, kMaxGroupCount> uses_{};
 };
+
+/// The arena from which a busy process takes the blocks of its Buffers.
+BurstArena& get_buffer_burst_arena();
 
 }  // namespace chainps

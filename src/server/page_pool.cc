@@ -1,5 +1,6 @@
 #include "server/page_pool.h"
 
+#include <malloc.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -9,6 +10,7 @@
 #include <system_error>
 #include <vector>
 
+#include "base/burst_arena.h"
 #include "base/check.h"
 #include "base/error.h"
 #include "base/time.h"
@@ -220,9 +222,25 @@ void PagePool::run_maintenance() {
   }
 }
 
+// Invariant: the pool grows into no memory that freed buffers still occupy. The MemoryAccount counts only those in use,
+// and a repair can take hundreds of MiB sooner than the idle ones are released.
+void PagePool::release_cached_buffers() {
+  const size_t resident_bytes = resident_bytes_;
+  buffer_release_bytes_ = std::min(buffer_release_bytes_, resident_bytes);
+  BurstArena& arena = get_buffer_burst_arena();
+  if (resident_bytes < buffer_release_bytes_ + BurstArena::kGroupBytes / 2 ||
+      resident_bytes + arena.count_resident_bytes() <= limit_bytes_) {
+    return;
+  }
+  buffer_release_bytes_ = resident_bytes;
+  arena.release_empty_groups();
+  if (resident_bytes > limit_bytes_) malloc_trim(0);
+}
+
 void PagePool::prefault_in_parallel(Lock& lock) {
   const size_t thread_count = std::min(get_missing_page_count() / kPagesPerPrefaultThread, kMaxPrefaultThreads);
   lock.unlock();
+  release_cached_buffers();
   std::vector<std::jthread> extra_threads;
   try {
     for (size_t index = 1; index < thread_count; ++index) extra_threads.emplace_back([this] { prefault_pages(); });

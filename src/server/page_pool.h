@@ -50,6 +50,7 @@ class PagePool final : public MemorySource {
   void deallocate_extents(std::span<const std::span<std::byte>> blocks, std::atomic<size_t>& counter);
   void run_maintenance();
   void prefault_pages();
+  void release_cached_buffers();
 
   // These require mutex_. Those that take the lock release it while they work.
   [[nodiscard]] size_t get_target_free_page_count() const;
@@ -84,6 +85,7 @@ class PagePool final : public MemorySource {
   size_t base_page_end_ = 0;            // The pages below it have had gaps released.
   bool is_stopping_ = false;
 
+  size_t buffer_release_bytes_ = 0;  // `resident_bytes_` at the last release of cached buffers, or its minimum since.
   std::thread maintenance_thread_;
 };
 

@@ -9,6 +9,7 @@
 #include <random>
 #include <vector>
 
+#include "base/burst_arena.h"
 #include "os/polling.h"
 #include "unit/os/thread_refusal.h"
 
@@ -40,6 +41,17 @@ TEST(PagePoolTest, AllocatesPastTheLimitAndReportsIt) {
   EXPECT_GT(pool.get_allocated_bytes(), pool.get_limit_bytes());
   pool.deallocate(memory, 5 * kMiB);
   EXPECT_EQ(pool.get_allocated_bytes(), 0U);
+}
+
+TEST(PagePoolTest, FreedBuffersAreReleasedBeforeThePoolGrowsIntoTheirMemory) {
+  PagePool pool(64 * kMiB);
+  BurstArena& arena = get_buffer_burst_arena();
+  // The arena's own slots start no thread that would release them after some seconds.
+  std::vector<uint32_t> slots;
+  while (arena.count_resident_bytes() < 64 * kMiB) slots.push_back(arena.try_acquire_slot().value().index);
+  for (const uint32_t slot : slots) arena.release_slot(slot);
+  pool.allocate(16 * kMiB);
+  EXPECT_TRUE(wait_until([&] { return arena.count_resident_bytes() == 0; }));
 }
 
 TEST(PagePoolTest, LogSegmentsDoNotCountAgainstTheLimitAndAreReleased) {
