@@ -118,7 +118,7 @@ def test_crash_during_large_pushes_does_not_fill_the_disks(namespace_cluster, me
     check_no_write_failed(cluster)
 
 
-@pytest.mark.xfail(reason="large pushes queue on small disks", raises=chainps.TimeoutError, strict=False)
+@pytest.mark.large  # It takes half of its bound on an idle machine, and exceeds it beside other tests.
 def test_large_pushes_complete_within_ten_seconds_of_a_crash(namespace_cluster):
     cluster = namespace_cluster
     start_on_small_disks(cluster, "memory")

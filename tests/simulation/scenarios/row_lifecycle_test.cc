@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "base/test_hooks.h"
@@ -179,6 +181,28 @@ TEST(RowLifecycle, AnOutageThatNoMapCanShowDoesNotCount) {
     EXPECT_EQ(table.check_rows(), 0);
   };
   run_scenario({.cluster = {.server_count = 6, .range_count = 6}, .workload = {.worker_count = 0}}, script, 3);
+}
+
+// Expected to fail: a ClockGrant outlasts the start of the outage.
+TEST(RowLifecycle, TheFirstSecondsOfAnOutageDoNotCount) {
+  const auto script = [](Scenario& scenario) {
+    ExpiringTable table(scenario);
+    table.churn_for(1s);
+    scenario.cluster.get_store().is_available = false;
+    const RuleId rule = scenario.isolate_process(scenario.get_member(kHead));
+    scenario.scheduler.run_for(4 * kTtl);
+    table.add_downtime(4 * kTtl);
+    scenario.network.remove_rule(rule);
+    scenario.cluster.get_store().is_available = true;
+    bool has_expired_early = false;
+    try {
+      while (table.check_rows() > 0) scenario.scheduler.run_for(100ms);
+    } catch (const Violation& violation) {
+      has_expired_early = std::string_view(violation.what()).ends_with("is gone");
+    }
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_expired_early), "has_expired_early");
+  };
+  run_scenario({.cluster = {.server_count = 6, .range_count = 6}, .workload = {.worker_count = 0}}, script, 1);
 }
 
 TEST(RowLifecycle, IdleTimeCountsTowardsATtlThatIsAddedLater) {

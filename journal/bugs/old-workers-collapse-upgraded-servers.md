@@ -1,0 +1,17 @@
+# Pipelining workers of 0.4.0 collapsed upgraded servers, and hundreds exceeded the ceiling
+
+**Found by** an independent, model-run check of the changes since 0.4.0. The collapse was a regression.
+
+**Symptom.** 16 workers of 0.4.0 with 16 pending pushes of 1.7 MB completed about 80 a second on servers of 0.4.0, and 4 on upgraded ones. 300 such workers with one push each took servers with a ceiling of 456 MB to 600 MiB.
+
+**Cause.** Such a client has no window, and repeats a refused fragment within 300 ms. The heads refused all pipelined fragments beyond their share, so the retries filled the links. A worker's oldest push was never refused, because its small fragments have no start time to order them by.
+
+**Fix.** `UnorderedFragmentQueue` keeps the header of a pipelined fragment, and asks for the payload once, with `kApplying`. A report of a backlog, which that client understands, stops its duplicates.
+The oldest pushes have a limit, beyond which they enter the ordered queue with their arrival time, rounded to 2 s. See [the design](../queue-bypass.md).
+
+**Result.** Single runs on a busy machine: 65 pushes a second at 313 MiB, where servers of 0.4.0 take 705 MiB. With half of the workers upgraded, 73. The 300 workers peak at 416 MiB.
+
+**Tests.** `UnorderedFragmentQueueTest`, with two seeded bugs. The runs with real clients of 0.4.0 are no part of the tests.
+
+**Cost.** Under overload, a pipelined payload crosses the link twice. Hundreds of such workers are now slow instead of fatal: the 300 complete 35 pushes a second instead of 150, with stalls of seconds.
+200 pipelining workers whose pushes have both small and large fragments completed almost none in a minute.
