@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
-from job_support import COUNTER_OPTIONS, build_counter, crash_if, open_attempt, read_counts
+from job_support import COUNTER_OPTIONS, build_counter, crash_if, list_optimizer_objects, open_attempt, read_counts
 from test_job_releases import restore_cluster
 
 import chainps
@@ -99,3 +99,33 @@ def test_new_write_in_the_first_setup_after_an_upgrade_is_applied_or_refused():
         model = Embedding(25, 1, client=client, name="counts")
         model.weight.data.fill_(5)
         assert model(torch.tensor(0)).item() == 5
+
+
+@mark_wrong_result("it makes the calls of a program that only initializes its tables")
+def test_caught_interrupt_discards_an_unfinished_setup(cluster, name):
+    for is_interrupted in (True, False):
+        with allow_refusal(), cluster.connect() as client, contextlib.suppress(KeyboardInterrupt):
+            model, layer = build_counter(client, name, True)
+            if is_interrupted:
+                raise KeyboardInterrupt
+            torch.nn.init.ones_(layer.weight)
+            assert model(torch.tensor(0)).item() == 1
+
+
+@pytest.mark.filterwarnings("ignore:.*scheduler.step")
+@mark_wrong_result("a job cannot predict the step of a custom scheduler")
+def test_new_rate_before_the_step_of_a_custom_scheduler_is_kept_or_refused(cluster, name):
+    class ConstantScheduler(torch.optim.lr_scheduler.LRScheduler):
+        def get_lr(self):
+            return [group["lr"] for group in self.optimizer.param_groups]
+
+    for is_restart in (False, True):
+        with allow_refusal(), open_attempt(cluster, name) as client:
+            scheduler = ConstantScheduler(optimizer := torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), 1))
+            job = resume(client, list_optimizer_objects(optimizer) | {"scheduler": scheduler})
+            if is_restart:
+                optimizer.param_groups[0]["lr"] = 10
+            scheduler.step()
+            for _ in job.iterate_batches(range(1)):
+                crash_if(not is_restart)
+                assert optimizer.param_groups[0]["lr"] == 10

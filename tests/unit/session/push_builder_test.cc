@@ -38,6 +38,21 @@ class PushBuilderTest : public testing::Test {
   TableRecord table_{TableId{1}, {.name = "item", .dim = 2}};
 };
 
+TEST_F(PushBuilderTest, AssignsTheBoundsOfAClampUntilAllServersKnowThatKind) {
+  const std::vector<uint64_t> ids{1};
+  const std::vector<float> values{0, 1, 5, 0};
+  const PushPart part{&table_, ids, values, SectionKind::kClamp};
+  for (const auto& [version, kind] :
+       {std::pair(kClampVersion - 1, SectionKind::kTransform), std::pair(kClampVersion, SectionKind::kClamp)}) {
+    ClusterMap map = make_test_map(1);
+    map.active_version = version;
+    std::vector<SectionKind> kinds;
+    for_each_section(build_push(RangeIndex(map), {&part, 1}).at(0),
+                     [&](const Section& section) { kinds.push_back(section.header.kind); });
+    EXPECT_THAT(kinds, ElementsAre(kind));
+  }
+}
+
 TEST(RangeIndexTest, AgreesWithTheMapAtTheBoundariesOfUnevenArcs) {
   ClusterMap map;
   RingPosition first = 0;
