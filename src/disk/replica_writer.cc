@@ -231,9 +231,11 @@ uint64_t ReplicaWriter::estimate_missing_bytes() const {
 
 uint64_t ReplicaWriter::get_background_push_limit() const {
   if (!has_backpressure_) return UINT64_MAX;
+  // The entries that no limit holds back, such as barriers, must not fill the backlog by themselves.
+  constexpr uint64_t kMinBacklogUnitBytes = 512;
+  const uint64_t unit_bytes = std::max<uint64_t>(disk_.snapshot_step_bytes, kMinBacklogUnitBytes);
   // The backlog takes memory, and a stop must write it. It lasts for longer than a refused client waits.
-  const uint64_t max_backlog_bytes =
-      std::clamp<uint64_t>(count_live_bytes(log_) / 64, 8 * disk_.snapshot_step_bytes, 64 * disk_.snapshot_step_bytes);
+  const uint64_t max_backlog_bytes = std::clamp<uint64_t>(count_live_bytes(log_) / 64, 8 * unit_bytes, 64 * unit_bytes);
   if (count_unsynced_bytes() > max_backlog_bytes) return 0;
   // A snapshot gains one step per sync, however many entries that covers. It would never end behind a full backlog.
   if (next_ && appended_bytes_ - next_start_.appended_bytes > copied_bytes_ / 2 + 4 * disk_.snapshot_step_bytes)
