@@ -32,12 +32,13 @@ bool is_etcd_serving(ClusterFile cluster, const LocalNode& node) {
 ClusterMap wait_for_node(ClusterFile cluster, const LocalNode& node) {
   if (node.role == NodeRole::kManager) cluster.managers = {node.address};
   ClusterMap map;
-  wait_for_moves(cluster, {kRestartTimeout}, node.name + " and a settled cluster", [&](const StatusResponse& status) {
-    map = status.map;
-    if (node.role == NodeRole::kServer && find_server_process(map, node) == nullptr) return false;
-    if (node.role == NodeRole::kEtcd && !is_etcd_serving(cluster, node)) return false;
-    return status.is_healthy && status.store_status.is_ok() && is_settled(map);
-  });
+  wait_for_moves(cluster, {kRestartTimeout}, node.name + " and the moves of replicas",
+                 [&](const StatusResponse& status) {
+                   map = status.map;
+                   if (node.role == NodeRole::kServer && find_server_process(map, node) == nullptr) return false;
+                   if (node.role == NodeRole::kEtcd && !is_etcd_serving(cluster, node)) return false;
+                   return status.is_healthy && status.store_status.is_ok() && has_finished_moves(map);
+                 });
   return map;
 }
 

@@ -313,25 +313,29 @@ void rebalance_ring(MapDecision& decision, const ShareLimits& limits, size_t rem
   }
 }
 
-bool is_settled(const ClusterMap& map) {
+bool has_finished_moves(const ClusterMap& map) {
   const auto has_converged = [&](const RangeConfig& range) {
     return map.is_stable(range) && std::ranges::none_of(range.planned_chain, [&](ServerId server) {
              return is_awaited_member(map, range, server);
            });
   };
-  if (map.ranges.empty() || map.is_balance_pending || has_due_merge(map) || !list_new_servers(map).empty() ||
-      !std::ranges::all_of(map.ranges, has_converged))
-    return false;
-  if (!has_servers_for_chain(map)) return true;
-  const auto is_serving = [&](ServerId server) { return map.find_server(server)->state == ServerState::kServing; };
   const auto has_serving_members = [&](const RangeConfig& range) {
-    return std::ranges::all_of(range.members, is_serving);
+    return std::ranges::all_of(
+        range.members, [&](ServerId server) { return map.find_server(server)->state == ServerState::kServing; });
   };
+  return !map.ranges.empty() && !has_due_merge(map) && list_new_servers(map).empty() &&
+         std::ranges::all_of(map.ranges, has_converged) &&
+         (!has_servers_for_chain(map) || std::ranges::all_of(map.ranges, has_serving_members));
+}
+
+bool is_settled(const ClusterMap& map) {
+  if (map.is_balance_pending || !has_finished_moves(map)) return false;
+  if (!has_servers_for_chain(map)) return true;
   const auto is_leaving = [&](ServerId server) {
-    return !is_serving(server) && map.find_server(server)->is_drain_requested;
+    const ServerRecord& record = *map.find_server(server);
+    return record.state != ServerState::kServing && record.is_drain_requested;
   };
-  return std::ranges::all_of(map.ranges, has_serving_members) && std::ranges::none_of(map.ring, is_leaving) &&
-         (!has_substitutes(map) || has_even_shares(map));
+  return std::ranges::none_of(map.ring, is_leaving) && (!has_substitutes(map) || has_even_shares(map));
 }
 
 }  // namespace chainps

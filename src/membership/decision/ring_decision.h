@@ -23,7 +23,11 @@ void resize_ring(MapDecision& decision, const Observations& observations);
 void rebalance_ring(MapDecision& decision, const ShareLimits& limits, size_t removed_server_count,
                     double domain_fill_fraction = kMaxDomainFillFraction);
 
-/// Returns whether no server waits for its share, no replica is to move or merge, and the shares are even.
+/// Returns whether no server waits for its share, and no replica is to move or merge under the current plan.
+/// Invariant: this depends on nothing that an overload defers, so it is the condition for work that must not wait long.
+bool has_finished_moves(const ClusterMap& map);
+
+/// Returns whether the moves have finished, and the plan needs no revision to even out the shares.
 bool is_settled(const ClusterMap& map);
 
 }  // namespace chainps

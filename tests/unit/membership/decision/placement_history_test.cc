@@ -206,6 +206,18 @@ TEST(PlacementHistory, AnOverloadDefersRebalancingButNotGrowth) {
   EXPECT_GT(history.map.count_held_ranges(new_server.id), 0);
 }
 
+TEST(PlacementHistory, MovesFinishWhileAnOverloadDefersRebalancing) {
+  PlacementHistory history(1, 24, 24, 3, 0);
+  history.crash_servers({history.map.ring[0], history.map.ring[3], history.map.ring[7]});
+  history.converge_map({.is_map_idle = true, .defers_rebalancing = true});
+  EXPECT_FALSE(is_settled(history.map));
+  EXPECT_TRUE(has_finished_moves(history.map));
+
+  history.map.servers.push_back({make_server(100), ServerState::kSpare});
+  history.map.servers[1].state = ServerState::kDraining;
+  EXPECT_FALSE(has_finished_moves(history.map));
+}
+
 TEST(PlacementHistory, AServerThatReturnsInTimeLeavesThePlanUnchanged) {
   for (const uint32_t domain_count : {3, 4}) {
     for (const uint32_t spare_count : {0, 1}) {
