@@ -80,7 +80,7 @@ void CopyStream::advance_stream() {
     announced_applied_index_ = log_.get_applied_index();
     link_->send_frame(messages_.build_message(FrameType::kStreamApply, announced_applied_index_));
   }
-  if (!window_) return;
+  if (!window_ || is_replay_refused_) return;
   if (replay_end_) {
     send_replay_log();
   } else if (is_copy_delayed()) {

@@ -21,9 +21,11 @@ class CopyStream {
   void advance_stream();
   void handle_echo(const Buffer& echo);
   void handle_link_close();
+  /// The stream then counts as broken, but carries the entries until the next epoch.
+  void handle_replay_refusal() { is_replay_refused_ = true; }
 
   [[nodiscard]] bool uses_link(const Link& link) const { return link_.get() == &link; }
-  [[nodiscard]] bool is_broken() const { return is_broken_; }
+  [[nodiscard]] bool is_broken() const { return is_broken_ || is_replay_refused_; }
   /// Whether advance_stream() must be called again in a later loop iteration. See ServerLimits::stream_start_bytes.
   [[nodiscard]] bool is_start_deferred() const { return !is_started_ && link_->is_open(); }
   /// The last entry that the joiner is known to hold.
@@ -60,6 +62,7 @@ class CopyStream {
   bool awaits_promotion_ = false;  // The joiner's echoes do not count in this epoch.
   bool is_started_ = false;
   bool is_broken_ = false;
+  bool is_replay_refused_ = false;
 
   LogIndex sent_index_{};
   LogIndex echoed_index_{};

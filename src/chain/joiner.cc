@@ -6,6 +6,12 @@
 #include "range/stream_messages.h"
 
 namespace chainps {
+namespace {
+
+/// From this protocol version on, a tail asks for a new epoch when its replay log is refused.
+constexpr uint32_t kReplayRestartVersion = 5;
+
+}  // namespace
 
 Joiner::Joiner(const ServerContext& server, const RangeConfig& config, std::unique_ptr<RangeLog>& former_log,
                JoinerLog& joiner_log, std::unique_ptr<RangeLog> partial_copy)
@@ -70,7 +76,7 @@ void Joiner::log_copy_end(std::string_view outcome) const {
 ReplicaPhase Joiner::get_phase() const {
   if (is_caught_up_) return ReplicaPhase::kCaughtUp;
   if (server_.map.has_crashed(config_.members.back())) return ReplicaPhase::kSourceCrashed;
-  return is_copy_abandoned_ ? ReplicaPhase::kOutOfMemory : ReplicaPhase::kCopying;
+  return is_copy_abandoned_ && !awaits_new_stream_ ? ReplicaPhase::kOutOfMemory : ReplicaPhase::kCopying;
 }
 
 void Joiner::handle_link_frame(Link& link, Buffer frame) {
@@ -139,9 +145,10 @@ void Joiner::count_frame(const Buffer& frame) const {
 }
 
 void Joiner::handle_replay_message(const Buffer& message) {
-  // The replica may have been dropped under a map that etcd has lost, or because an operator has removed this server.
+  // The replica may have been unloaded, or dropped under a map that etcd has lost or on this server's removal.
   if (!former_log_ || is_bug_seeded("joiner_lacks_standby")) {
     is_copy_abandoned_ = true;
+    awaits_new_stream_ = tail_->get_protocol_version() >= kReplayRestartVersion;
     return tail_->send_frame(ChainMessageBuilder{config_.id, config_.epoch}.build_message(FrameType::kReplayRefusal));
   }
   if (!catch_up_) catch_up_.emplace(*former_log_, *copy_);

@@ -75,6 +75,7 @@ class Joiner final : public Role {
   uint64_t echoed_chunk_number_ = 0;
   std::optional<TimePoint> memory_deadline_;  // Set while the copy waits for memory.
   bool is_copy_abandoned_ = false;
+  bool awaits_new_stream_ = false;  // It has refused a replay log, which says nothing about its memory.
   bool has_all_fragments_ = false;
   bool has_all_rows_ = false;
   bool is_caught_up_ = false;

@@ -30,6 +30,7 @@ class Link {
 
   [[nodiscard]] bool is_open() const { return is_open_; }
   [[nodiscard]] size_t get_queued_bytes() const { return transport_.get_queued_bytes(connection_); }
+  [[nodiscard]] uint32_t get_protocol_version() const { return transport_.get_protocol_version(connection_); }
   [[nodiscard]] CopyQueue& get_copy_queue() { return copy_queue_; }
   /// Drops `frame` unless the link is open.
   void send_frame(Buffer frame) {

@@ -184,6 +184,10 @@ void Member::handle_link_frame(Link& link, Buffer frame) {
     handle_successor_frame(std::move(frame));
   } else if (get_frame_type(frame) == FrameType::kReplayRefusal) {
     log_->set_replay_log(nullptr);  // So that the next epoch copies the rows.
+    for (CopyStream& stream : streams_) {
+      if (stream.uses_link(link)) stream.handle_replay_refusal();
+    }
+    server_.report_timer.fire_within(0s);
   } else if (get_frame_type(frame) == FrameType::kPushLimit && is_tail()) {
     PushLimit limit;
     for (CopyStream& stream : streams_) {

@@ -55,6 +55,7 @@ constexpr Duration kMinCopyRetryDelay = 2s;
 constexpr Duration kMaxCopyRetryDelay = 30s;
 
 bool is_out_of_memory(const ReplicaReport& report) { return report.phase == ReplicaPhase::kOutOfMemory; }
+bool is_caught_up(const ReplicaReport& report) { return report.phase == ReplicaPhase::kCaughtUp; }
 
 /// A member that is only silent is evicted sooner, after which the merge is tried again.
 constexpr int kSealTimeoutFactor = 3;
@@ -205,12 +206,14 @@ bool FailureDetector::record_heartbeat(ServerHeartbeat heartbeat, ConnectionId c
   for (const ServerId predecessor : server.info.stopped_predecessors)
     record_stop({predecessor, StopPhase::kStopped}, now);
   ThreadView& thread = server.threads[heartbeat.thread_index];
-  const bool has_new_report = std::ranges::count_if(heartbeat.replicas, needs_decision) >
-                              std::ranges::count_if(thread.heartbeat.replicas, needs_decision);
-  if (std::ranges::count_if(heartbeat.replicas, is_out_of_memory) >
-      std::ranges::count_if(thread.heartbeat.replicas, is_out_of_memory)) {
-    delay_next_copy(server, now);
-  }
+  const auto has_more_reports = [&](const auto& predicate) {
+    return std::ranges::count_if(heartbeat.replicas, predicate) >
+           std::ranges::count_if(thread.heartbeat.replicas, predicate);
+  };
+  const bool has_new_report = has_more_reports(needs_decision);
+  // The backoff counts consecutive failures. A copy that ends beside a failed one does not interrupt them.
+  if (has_more_reports(is_caught_up) && now >= server.copy_retry_time) server.copy_retry_delay = {};
+  if (has_more_reports(is_out_of_memory)) delay_next_copy(server, now);
   if (thread.has_reported()) suspicion_.record_heartbeat_gap(server, now - thread.receive_time, now);
   // Only thread 0 exchanges its registry. The others keep reporting the inherited one, which could seem newer for good.
   if (heartbeat.thread_index != 0) heartbeat.registry = {};

@@ -76,6 +76,18 @@ TEST(CatchUp, AJoinerThatLacksItsFormerMemberGetsACopy) {
   set_seeded_bug("");
 }
 
+TEST(CatchUp, ARefusedReplayIsFollowedByACopyWithoutABackoff) {
+  set_seeded_bug("joiner_lacks_standby");
+  const auto script = [](Scenario& scenario) {
+    pause_members(scenario, {kHead}, 100ms);
+    ASSERT_TRUE(scenario.wait_for_frame(match_frames(FrameType::kReplayRefusal), 10s));
+    EXPECT_TRUE(scenario.wait_for_frame(match_frames(FrameType::kStreamChunk), 500ms));
+    scenario.wait_for_repair();
+  };
+  run_scenario(make_absence_options({.server_count = 3}), script, 3);
+  set_seeded_bug("");
+}
+
 TEST(CatchUp, ACrashVerdictStartsTheCopyAtOnce) {
   run_scenario(make_absence_options({.spare_count = 1}), [](Scenario& scenario) {
     scenario.get_member(kHead).crash();

@@ -377,6 +377,23 @@ TEST_F(FailureDetectorTest, ALastingOverloadDefersRebalancingForFiveMinutes) {
   }
 }
 
+TEST_F(FailureDetectorTest, ACompleteCopyResetsTheBackoffOfAbandonedCopies) {
+  const auto report_phase = [&](ReplicaPhase phase) {
+    ServerHeartbeat heartbeat = make_heartbeat(4);
+    heartbeat.replicas = {{map.ranges[0].id, map.ranges[0].epoch, phase}};
+    detector.record_heartbeat(heartbeat, ConnectionId{4}, now);
+  };
+  const auto measure_backoff = [&] {
+    report_phase(ReplicaPhase::kOutOfMemory);
+    const TimePoint start_time = now;
+    while (get_observations().share_limits.contains(ServerId{4})) run_for(1s);
+    return now - start_time;
+  };
+  for (const Duration expected : {2s, 4s, 8s, 16s, 30s, 30s}) EXPECT_EQ(measure_backoff(), expected);
+  report_phase(ReplicaPhase::kCaughtUp);
+  EXPECT_EQ(measure_backoff(), 2s);
+}
+
 TEST_F(FailureDetectorTest, GeneralOverloadEvictsNobody) {
   slow = {1, 2, 4, 5};
   EXPECT_THAT(run_for(60s), IsEmpty());
