@@ -75,6 +75,10 @@ void CatalogAuditor::audit_catalog(const std::stop_token& stop_token) try {
   const CheckpointCatalog catalog = store_.get_last_catalog();
   if (catalog.find_latest() != nullptr) {
     const std::vector<ServerInfo> servers = status.list_reachable_servers();
+    if (std::exchange(latest_directory_, catalog.latest_directory) != catalog.latest_directory) {
+      audited_servers_ = servers;  // Its save has just checked its files.
+      audit_time_ = TimePoint::clock::now();
+    }
     Duration interval =
         servers == audited_servers_ ? kAuditInterval + std::ssize(servers) * kAuditIntervalPerServer : 0s;
     // With a lost range, the status advises a restore.

@@ -26,8 +26,9 @@ class CatalogAuditor {
   CatalogStore& store_;
   StatusQuery query_status_;
   CatalogRefiller refiller_{cluster_, store_, CatalogRefiller::Scope::kAllStorage};
+  std::string latest_directory_;
   std::vector<ServerInfo> audited_servers_;
-  TimePoint audit_time_ = TimePoint::clock::now();
+  TimePoint audit_time_;
   std::jthread thread_;
 };
 

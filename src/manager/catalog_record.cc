@@ -9,6 +9,8 @@ namespace {
 
 constexpr const char* kCatalogBaseKey = "checkpoints-base";
 constexpr size_t kMaxCatalogRecordBytes = 16 * kKiB;
+/// See EtcdClient::compare_and_swap(). Only thousands of pins exceed it.
+constexpr size_t kMaxCatalogBaseBytes = 500 * kKiB;
 
 }  // namespace
 
@@ -76,7 +78,7 @@ bool CatalogRecord::try_load_base(EtcdClient& etcd, uint64_t hash) {
 StoreResult CatalogRecord::swap_catalog(EtcdClient& etcd, const std::string& stored_record,
                                         const CheckpointCatalog& catalog) {
   const std::string record = encode_record(remove_base_entries(catalog, base_, base_hash_));
-  if (record.size() <= kMaxCatalogRecordBytes ||
+  if (record.size() <= kMaxCatalogRecordBytes || get_encoded_size(catalog) > kMaxCatalogBaseBytes ||
       decode_stored_map(etcd.read_record(kMapKey)).map.active_version < CheckpointCatalog::kExtensionVersion)
     return etcd.compare_and_swap(CheckpointCatalog::kKey, stored_record, record);
   const std::string base_record = encode_record(catalog.checkpoints);
