@@ -38,8 +38,9 @@ def test_status_names_no_checkpoint_whose_files_are_lost(cluster, tmp_path):
     for name, options in [("first", []), ("parent", []), ("increment", ["--parent", tmp_path / "parent"])]:
         cluster.run_command("checkpoint", "--output", tmp_path / name, *options)
     next((tmp_path / "parent").glob("range-*")).unlink()
-    status = cluster.wait_for_status(lambda status: get_latest_directory(status) == str(tmp_path / "first"))
-    assert f'"{tmp_path}/increment" cannot be restored' in status["checkpoint_warning"]
+    warning = f'"{tmp_path}/increment" cannot be restored'
+    status = cluster.wait_for_status(lambda status: warning in (status["checkpoint_warning"] or ""))
+    assert get_latest_directory(status) == str(tmp_path / "first")
     cluster.run_command("checkpoint", "--output", tmp_path / "last")
     status = cluster.wait_for_status(lambda status: get_latest_directory(status) == str(tmp_path / "last"))
     assert status["checkpoint_warning"] is None

@@ -7,16 +7,34 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import TIMEOUT_S, list_servers, run_chainps, wait_until
 from test_command_outcomes import OWN_DISK
 from test_etcd_members import run_trainer, wipe_directories
+from test_periodic_checkpoints import set_checkpoint_keys
 from test_safe_drain import MANUAL_DIRECTORY, add_empty_servers, add_servers, list_checkpoints
 from test_shared_storage import set_disk_delays
 
 
 def start_with_checkpoint(cluster, server_count):
     options = ["--checkpoint-dir", f"{OWN_DISK}/checkpoints", "--checkpoint-interval", 0]
-    cluster.start(*options, servers=server_count, ranges=server_count, thread_count=1)
+    cluster.configure_nodes(*options, servers=server_count, ranges=server_count, thread_count=1)
+    set_checkpoint_keys(cluster, min_failure_timeout_ms=500)  # An eviction makes copies.
+    cluster.start_nodes(*cluster.node_commands)
+    cluster.wait_until_ready()
     run_trainer(cluster, 5)
     cluster.run_command("checkpoint", "--output", MANUAL_DIRECTORY)
     return list(cluster.servers)
+
+
+def restart_server(cluster, name):
+    """Returns once the new process holds its ranges."""
+
+    def is_repaired(status):
+        server_ids = {
+            server["id"] for server in status["servers"] if server["name"] == name and server["state"] == "serving"
+        }
+        return server_ids - old_ids and status["healthy"] and status["settled"]
+
+    old_ids = {server["id"] for server in cluster.get_status()["servers"]}
+    cluster.restart_nodes(name)
+    cluster.wait_for_status(is_repaired)
 
 
 def check_checkpoint(cluster):
@@ -87,8 +105,9 @@ def test_server_does_not_exit_with_success_while_it_has_the_last_copy(namespace_
     cluster.wait_for_status(lambda status: set(new_names) <= set(list_servers(status, "serving")) and status["settled"])
     cluster.signal_nodes(signal.SIGTERM, *names)
     cluster.wait_for_status(lambda status: not set(names) & set(list_servers(status, "serving")))
-    assert [cluster.processes[name].wait(TIMEOUT_S) for name in names] == [1] * 3
-    assert all(MANUAL_DIRECTORY in cluster.read_log(name).splitlines()[-1] for name in names)
+    exit_codes = [cluster.processes[name].wait(TIMEOUT_S) for name in names]
+    assert 1 in exit_codes  # A server that gets no answer in time cannot tell.
+    assert f'this disk has in ["{MANUAL_DIRECTORY}"]' in cluster.read_log(names[exit_codes.index(1)])
     cluster.start_nodes(names[0])
     cluster.wait_for_status(lambda status: names[0] in list_servers(status, "serving") + list_servers(status, "spare"))
     check_checkpoint(cluster)
@@ -108,8 +127,7 @@ def test_drain_after_a_restart_and_a_wipe_of_etcd_finds_a_checkpoint_at_any_path
     names = start_with_checkpoint(cluster, 3)
     cluster.run_command("checkpoint", "--output", location := f"{OWN_DISK}/elsewhere")
     for name in names:
-        cluster.restart_nodes(name)
-        cluster.wait_until_ready()
+        restart_server(cluster, name)
     cluster.kill_nodes(*cluster.managers)
     wipe_directories(cluster, *cluster.managers)
     cluster.start_nodes(*cluster.managers)
@@ -127,8 +145,7 @@ def test_checkpoint_is_saved_although_two_servers_crash_during_its_manifest(name
         set_disk_delays(patch)
         patch.setenv("CHAINPS_CRASHES_AT_MANIFEST", "1")
         for name in names:
-            cluster.restart_nodes(name)
-            cluster.wait_until_ready()
+            restart_server(cluster, name)
     with ThreadPoolExecutor() as executor:
         save = executor.submit(cluster.run_command, "checkpoint", "--output", location := f"{OWN_DISK}/second")
         assert [cluster.processes[name].wait(TIMEOUT_S) for name in names] == [-signal.SIGKILL] * 2

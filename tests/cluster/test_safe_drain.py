@@ -21,7 +21,7 @@ def list_checkpoints(cluster):
 def start_with_checkpoints(cluster):
     """Starts three servers with a periodic and a manual checkpoint, after which the managers take no other."""
     cluster.configure_nodes("--checkpoint-dir", f"{OWN_DISK}/checkpoints", ranges=3, thread_count=1)
-    set_checkpoint_keys(cluster, checkpoint_interval_s=1)
+    set_checkpoint_keys(cluster, checkpoint_interval_s=1, min_failure_timeout_ms=500)  # An eviction makes copies.
     cluster.start_nodes(*cluster.node_commands)
     cluster.wait_until_ready()
     run_trainer(cluster, 5)
