@@ -16,9 +16,13 @@ struct NamedWorker {
   std::optional<ResolvedSession> inactive_session;
   std::vector<Arc> copy_arcs;  // Of the other ranges to which a split has copied the record of that session.
 
-  /// Whether a manager has compacted the session. Such a worker may be alive, and only cut off.
+  /// Whether a manager may have compacted the session. Such a worker may be alive, and only cut off.
   [[nodiscard]] bool has_expired() const {
-    return inactive_session && (to_underlying(inactive_session->ballot.recoverer) & kToolClientBit) != 0;
+    if (!inactive_session) return false;
+    const Ballot& ballot = inactive_session->ballot;
+    // A merge replaces the ballot with a higher one that names no client. That of a restore has round 1.
+    const bool is_merged = ballot.recoverer == ClientId{} && ballot.round > 1;
+    return is_merged || (to_underlying(ballot.recoverer) & kToolClientBit) != 0;
   }
 };
 

@@ -3,6 +3,8 @@
 #include "base/containers.h"
 #include "client/blocking_calls.h"
 #include "cluster_fixture.h"
+#include "range/merge.h"
+#include "rows/heap_memory.h"
 #include "session/worker_recoverer.h"
 #include "wire/manager_messages.h"
 
@@ -43,6 +45,18 @@ TEST_F(ForgetWorkersTest, ALiveWorkerWhoseSessionAManagerHasCompactedCountsAsExp
   EXPECT_FALSE(find_element(workers, hash_worker_name("closed"), &NamedWorker::id)->has_expired());
   EXPECT_TRUE(find_element(workers, hash_worker_name("disconnected"), &NamedWorker::id)->has_expired());
   forget_workers(cluster, {hash_worker_name("closed"), hash_worker_name("disconnected")}, 1min);
+}
+
+TEST(ExpiredWorker, StaysExpiredAfterAMergeOfItsHomeRange) {
+  HeapMemory memory;
+  const SessionRecord record{
+      .worker = WorkerId{7}, .owner = 1, .ballot = {2, ClientId{kToolClientBit | 1}}, .is_open = true};
+  RangeLog home(memory, kNoLogIndex, RangeSnapshot{.sessions = {record}});
+  RangeLog other(memory, kNoLogIndex, RangeSnapshot{});
+  const std::array parts{LogPart{&home, {0, UINT64_MAX / 2}}, LogPart{&other, {UINT64_MAX / 2 + 1, UINT64_MAX}}};
+  const Ballot ballot = merge_logs(memory, parts)->get_state().sessions.list_records().at(0).ballot;
+  const NamedWorker worker{record.worker, ResolvedSession{.worker = record.worker, .ballot = ballot}};
+  EXPECT_TRUE(worker.has_expired());
 }
 
 }  // namespace
