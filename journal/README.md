@@ -114,6 +114,7 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [256 servers and 10,000 sessions on separate machines](many-stalled-sessions.md)
 - [64 servers and 2,000 workers, with paced links and shedding](full-size-with-shedding.md)
 - [The loss of a zone with a reserve](zone-loss-with-a-reserve.md)
+- [Pushes that pass those of slow and old workers](queue-bypass.md)
 - [One connection per server](one-connection-per-server.md)
 - [Thousands of stalled workers](retry-budgets.md)
 - [One session per machine](shared-sessions.md)
@@ -130,6 +131,8 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [Stateful loaders](stateful-loaders.md)
 - [Which mistakes a job can detect](undetected-mistakes.md)
 - [A backup for values that a batch swaps out](swap-backup.md)
+- [Mistakes that no library can refuse](undecidable-mistakes.md)
+- [One numbering of a batch's pushes, which repeats their failures](push-offsets.md)
 - [The shard queue](shard-queue.md)
 - [AveragedDense](averaged-dense.md)
 
@@ -139,6 +142,7 @@ describes the present. [bugs/](bugs) has one file per bug, and [patches/](patche
 - [The ports of a local cluster](local-ports.md)
 - [One command for a scheduler's job](scheduler-jobs.md)
 - [The Helm chart](kubernetes.md)
+- [Where the cluster waits for an operator](waits-for-an-operator.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Diagnosing an incident](diagnostics.md)
 - [Seeing that the data is bad](training-visibility.md)

@@ -5,4 +5,4 @@
 - **Cause.** Each query takes the resolver's timeout of 5 s. A joining etcd probably exceeds its limit for comparing the members' URLs, which it resolves by itself, without the proxy.
 - **Tried, and undone.** One cache of names per process did not let a member join. Nor did `RES_OPTIONS=timeout:1` for etcd, which is linked statically and so does not use glibc's resolver.
 - **Not tried.** Numeric peer URLs that the proxy maps to names. They would change the stored membership of existing clusters.
-- **Test.** `test_cluster_starts_while_the_first_name_server_is_dead`, an expected failure.
+- **Test.** `test_etcd_gets_three_voters_while_the_first_name_server_is_dead`, an expected failure.

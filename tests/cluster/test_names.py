@@ -100,19 +100,3 @@ def test_etcd_gets_three_voters_while_the_first_name_server_is_dead(namespace_cl
     cluster.start_nodes(*cluster.managers)
     for name in cluster.managers[1:]:
         wait_until(lambda name=name: "has caught up and votes" in cluster.read_log(name))
-
-
-@pytest.mark.large  # It waits for the whole timeout.
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a joining etcd resolves its peers too slowly")
-def test_cluster_starts_while_the_first_name_server_is_dead(namespace_cluster):
-    cluster = namespace_cluster
-    cluster.configure_nodes(ranges=3, thread_count=1)
-    dead_address = cluster.network.add_host("dead").address
-    cluster.network.power_off_hosts("dead")
-    for name in cluster.managers:
-        path = cluster.hosts[name].hosts_file.with_name("resolv.conf")
-        path.write_text(f"nameserver {dead_address}\n{path.read_text()}")
-    cluster.start_nodes(*cluster.node_commands)
-    for name in cluster.managers:
-        wait_until(lambda name=name: "has caught up and votes" in cluster.read_log(name))
-    cluster.wait_until_ready()
