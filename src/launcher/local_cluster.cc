@@ -12,7 +12,7 @@
 #include "launcher/migration.h"
 #include "launcher/node_processes.h"
 #include "launcher/readiness.h"
-#include "manager/etcd_records.h"
+#include "manager/catalog_record.h"
 #include "manager/restore.h"
 #include "membership/manager_settings.h"
 #include "os/location.h"
@@ -79,7 +79,7 @@ void verify_checkpoint(const fs::path& data_directory, const fs::path& directory
 /// Invariant: a copy of a data directory expires none of the checkpoints that it shares with the original.
 void keep_inherited_checkpoints(const ClusterFile& cluster) {
   EtcdClient etcd(cluster, kCheckpointTimeout);
-  update_record<CheckpointCatalog>(etcd, CheckpointCatalog::kKey, [](CheckpointCatalog& catalog) {
+  CatalogRecord().update_catalog(etcd, [](CheckpointCatalog& catalog) {
     std::erase_if(catalog.checkpoints, std::not_fn(&CatalogEntry::is_saved));
     for (CatalogEntry& entry : catalog.checkpoints) entry.origin = CheckpointOrigin::kManual;
   });

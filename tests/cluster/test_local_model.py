@@ -619,7 +619,8 @@ def test_up_opens_an_output_behind_a_link_in_the_servers_directory(cluster, tmp_
         cluster.stop()
 
 
-def test_copy_removes_no_checkpoint_that_it_shares_with_the_original(cluster, tmp_path):
+@pytest.mark.parametrize("is_catalog_large", [False, True])
+def test_copy_removes_no_checkpoint_that_it_shares_with_the_original(cluster, tmp_path, is_catalog_large):
     original = Cluster(tmp_path / "original")
     for directory in (original.data_directory, tmp_path / "volume"):
         directory.mkdir()
@@ -627,6 +628,11 @@ def test_copy_removes_no_checkpoint_that_it_shares_with_the_original(cluster, tm
     original.start()
     original.stop()
     (checkpoint,) = (tmp_path / "volume").iterdir()
+    if is_catalog_large:  # Its entry moves to the catalog's base in etcd.
+        original.start()
+        for index in range(7):
+            original.run_command("checkpoint", "--output", tmp_path.joinpath(*["d" * 250] * 12, str(index)))
+        original.stop()
     shutil.copytree(original.data_directory, cluster.data_directory, symlinks=True)
     for _ in range(2):
         cluster.start()
