@@ -146,17 +146,34 @@ def test_orderly_exit_during_a_swap_keeps_the_trained_values(cluster, client, na
     assert list_backups(client) == old_backups
 
 
-def test_new_run_once_after_an_orderly_exit_reads_the_trained_values(cluster, name):
-    with cluster.connect(name) as client, contextlib.suppress(KeyboardInterrupt):
-        model = build_counter(client, name, False)[0]
-        for _ in resume(client, {}).iterate_batches(range(2)):
-            increment_counter(model)
-            with swap_by_loads(model):
-                raise KeyboardInterrupt
-    with cluster.connect(name) as client:
-        model, values = build_counter(client, name, False)[0], []
-        resume(client, {}).run_once("read", lambda: values.append(model(ID).item()))
-    assert values == read_counts(cluster, name, 1) == [1]
+@pytest.mark.parametrize(
+    ("is_permanent", "error_class", "has_write"),
+    [
+        *itertools.product([False, True], [KeyboardInterrupt, SimulatedCrashError], [False]),
+        (True, KeyboardInterrupt, True),
+        pytest.param(
+            True,
+            SimulatedCrashError,
+            True,
+            marks=pytest.mark.xfail(raises=AssertionError, reason="it drops the offset"),
+        ),
+    ],
+)
+def test_new_run_once_precedes_the_repeat_of_an_overwrite(cluster, name, is_permanent, error_class, has_write):
+    for is_restart in (False, True):
+        with open_attempt(cluster, name) as client, contextlib.suppress(KeyboardInterrupt):
+            model, job = build_counter(client, name, False)[0], resume(client, {})
+            if is_restart:
+                job.run_once("new", lambda model=model: has_write and (model.table, model.weight.data.add_(1)))
+            for _ in job.iterate_batches(range(1)):
+                increment_counter(model)
+                old_value = model.weight.detach().clone().item()
+                load_counter(model, 100.0)
+                if not is_restart:
+                    raise error_class
+                if not is_permanent:
+                    load_counter(model, old_value)
+    assert read_counts(cluster, name, 1) == [(100 if is_permanent else 1) + has_write]
 
 
 def test_break_after_a_complete_swap_leaves_no_backup(cluster, client, name):

@@ -248,10 +248,8 @@ class Job:
         else:
             self._check_loads(include_earlier=False)
             self._objects.record_changes(record, is_epoch_start=False)
-        if self._backup is not None:
-            self._backup.restore_closed_rows()
         writes, loaded_tables = self._collect_writes(function)
-        if self._backup is not None:
+        if self._backup is not None and (writes or not self._is_before_position):  # Otherwise its batch is repeated.
             self._backup.drop_backup()
         self._is_committing = True
         self._objects.accept_arguments(record)

@@ -75,11 +75,6 @@ class SwapBackup:
         else:
             self._restore_values(header)
 
-    def restore_closed_rows(self) -> None:
-        """Call it before a new `run_once`, which must not start from swapped values."""
-        if self._closed_header is not None:
-            self._restore_values(self._closed_header)
-
     def _restore_values(self, header: _Header | None) -> None:
         tables, self._closed_header = {table.name: table for table in self._client.list_tables()}, None
         if header is None or not all(self._can_restore(header, tables, name) for name in header.tables):
