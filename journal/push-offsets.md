@@ -31,6 +31,8 @@ A queue stores the failures in further rows beside the position, and a job in th
 - A batch that has retried a push 100 times receives 100 errors when it is repeated. A handler that pushes and then exits does so in every repeat.
 - A batch may continue after 64 separate runs of failures. The next push raises.
 - NaN in a push that was applied the first time still raises, because local layers would train on it. A further push of that batch then raises too.
+- Open: release 0.4.0 gives a replacement the offset of the refused push. If it takes over such a batch from a newer worker, it skips a later push that was not applied, and in the other direction the repeat raises.
+  An independent, model-run check of the fixes found that. It has no test.
 
 ## Tests
 
