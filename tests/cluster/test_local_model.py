@@ -627,14 +627,14 @@ def test_copy_removes_no_checkpoint_that_it_shares_with_the_original(cluster, tm
     (original.data_directory / "checkpoints").symlink_to(tmp_path / "volume")
     original.start()
     original.stop()
-    (checkpoint,) = (tmp_path / "volume").iterdir()
     if is_catalog_large:  # Its entry moves to the catalog's base in etcd.
         original.start()
         for index in range(7):
             original.run_command("checkpoint", "--output", tmp_path.joinpath(*["d" * 250] * 12, str(index)))
         original.stop()
+    manifests = list((tmp_path / "volume").glob("*/manifest.chainps"))
     shutil.copytree(original.data_directory, cluster.data_directory, symlinks=True)
     for _ in range(2):
         cluster.start()
         cluster.stop()
-    assert (checkpoint / "manifest.chainps").exists()
+    assert manifests and all(path.exists() for path in manifests)
