@@ -107,6 +107,10 @@ Manifest restore_checkpoint(const ClusterFile& cluster, const RestoreOptions& op
   }
   RestoreFollower(cluster, restore.origin, options.timeout, options.report_progress)
       .wait_until_finished(restore.lacks_servers ? 24h : 0h);
+  if (!restore.unstored_queues.empty()) {
+    Client client = Client::connect(options.cluster_file, {.timeout = options.timeout});
+    restore_queues(client, restore.unstored_queues, options.report_progress);
+  }
   EtcdClient etcd(cluster, options.timeout);
   run_restore_follow_up(cluster, options.cluster_file, etcd, options.timeout, options.report_progress);
   if (!restore.temporary_checkpoint.empty()) remove_temporary_checkpoint(cluster, restore.temporary_checkpoint);

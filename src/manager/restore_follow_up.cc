@@ -28,6 +28,18 @@ std::vector<QueueBackup> read_current_queues(const std::filesystem::path& cluste
   return back_up_queues(client);
 }
 
+void restore_queues(Client& client, const std::vector<QueueBackup>& queues, const ProgressReporter& report_progress) {
+  for (const QueueBackup& backup : queues) {
+    const auto [added_count, unnamed_count] = restore_queue(client, backup);
+    if (added_count > 0 && report_progress)
+      report_progress(fmt::format("Queue {:?} keeps {} later shards.", backup.name, added_count));
+    if (unnamed_count > 0 && report_progress) {
+      report_progress(fmt::format("Add {} later shards of queue {:?} again: release 0.4.0 deleted their names.",
+                                  unnamed_count, backup.name));
+    }
+  }
+}
+
 bool has_restore_follow_up(EtcdClient& etcd) {
   return is_current_follow_up(etcd, read_record<RestoreFollowUp>(etcd, RestoreFollowUp::kKey));
 }
@@ -42,15 +54,7 @@ void run_restore_follow_up(const ClusterFile& cluster, const std::filesystem::pa
     Client client = Client::connect(cluster_file, {.timeout = timeout});
     // Invariant: the cluster of a later restore gets no shard. A client stays with the cluster that it connected to.
     if (!is_current_follow_up(etcd, follow_up)) return;
-    for (const QueueBackup& backup : follow_up.queues) {
-      const auto [added_count, unnamed_count] = restore_queue(client, backup);
-      if (added_count > 0 && report_progress)
-        report_progress(fmt::format("Queue {:?} keeps {} later shards.", backup.name, added_count));
-      if (unnamed_count > 0 && report_progress) {
-        report_progress(fmt::format("Add {} later shards of queue {:?} again: release 0.4.0 deleted their names.",
-                                    unnamed_count, backup.name));
-      }
-    }
+    restore_queues(client, follow_up.queues, report_progress);
   }
   store_file_hold(cluster, follow_up.hold, /*is_held=*/false, /*uses_servers=*/true);
   const StoreResult result =

@@ -91,6 +91,11 @@ class RestoreSubmission {
     find_live_servers();
     wait_for_requested_servers();
     read_queues(etcd);
+    if (get_encoded_size(follow_up_.queues) > RestoreFollowUp::kMaxQueueBytes) {
+      unstored_queues_ = std::exchange(follow_up_.queues, {});
+      if (options_.report_progress)
+        options_.report_progress("If this command is interrupted, add the queues' shards since the checkpoint again.");
+    }
     // Servers that start during the wait below are only the first of a cluster that was down.
     const bool is_in_place = count_serving_servers() >= cluster_.replica_count;
     const TimePoint deadline = TimePoint::clock::now() + options_.timeout;
@@ -106,8 +111,8 @@ class RestoreSubmission {
         const ClusterMap map = plan_cluster(stored.map, is_in_place);
         if (!chain_.empty()) hold_chain(etcd, stored.map.cluster_id, /*is_verified=*/true);
         if (try_replace_cluster(etcd, result.value, map, initial_restore_id))
-          return {manifest_, map.origin, !has_enough_servers(map),
-                  request_.kept_tables.value_or(KeptTables{}).location};
+          return {manifest_, map.origin, !has_enough_servers(map), request_.kept_tables.value_or(KeptTables{}).location,
+                  std::move(unstored_queues_)};
         continue;
       }
       const std::string names =
@@ -451,6 +456,7 @@ class RestoreSubmission {
   std::vector<ServerInfo> live_servers_;
   RestoreRequest request_;
   RestoreFollowUp follow_up_{.hold = {{}, CheckpointId{generate_random_id()}, get_unix_time_s() + kFileHoldLifetimeS}};
+  std::vector<QueueBackup> unstored_queues_;
   CatalogRecord catalog_record_;
 };
 

@@ -185,3 +185,17 @@ def test_queue_keeps_its_later_shards_if_the_rollback_is_killed(deployment, star
     with chainps.connect(deployment.file) as client:
         progress = wait_until(client.get_queue("clicks").get_progress, lambda progress: progress.is_sealed)
         assert progress.shard_count == 3
+
+
+def test_rollback_keeps_a_long_list_of_shards_out_of_etcd(cluster, tmp_path):
+    start_one_server(cluster, "--checkpoint-interval", 0)
+    with chainps.connect(cluster.file) as client:
+        queue = client.create_queue("clicks")
+        client.save_checkpoint(tmp_path / "saved")
+        queue.add_shards([str(index).zfill(4096) for index in range(1100)])
+    assert "If this command is interrupted" in cluster.run_command("rollback", "--to", tmp_path / "saved").stdout
+    with chainps.connect(cluster.file) as client:
+        assert client.get_queue("clicks").get_progress().shard_count == 1100
+    request = {"key": "AA==", "range_end": "AA==", "keys_only": True}
+    items = wait_until(lambda: call_etcd(cluster.file, 0, "/v3/kv/range", request))["kvs"]
+    assert not any(b"restore-follow-up" in base64.b64decode(item["key"]) for item in items)
