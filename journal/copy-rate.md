@@ -100,3 +100,23 @@ The share therefore begins 2 s after the epoch, and applies only while the copy 
 the machine was overloaded, and the old build also had a p99 of 5 to 6 s.
 
 Near the CPU's capacity, a largest window for the favoured copy alone lengthened the repair from 2.3-2.8 s to 3.3-4.6, and did not shorten the catch-up. Both copies therefore still get it. That form was not timed either.
+
+## One share for all repairs
+
+[Pulls starved](bugs/pulls-starve-a-repair.md) the copies of ranges with two members, so every repair now has the share. It is divided among the links with a copy at least as urgent: those of the source,
+or those of the joiner if it has more, because many sources would otherwise fill its interface.
+
+The share was also the cause of [the longer pushes on limited links](limits-comparison.md#repairs-over-limited-links-with-640ddf3d). With a fifth, every run had a spike from 2 s after the crash, when the share began.
+Push p99 is that of `limited_copy.py --scale 4 --failures 2 --set duration_s=20`, in alternating runs on an idle machine with 32 cores. It includes the failover.
+
+| Share | Push p99, ms | Repair under pulls, s | Second member of a saturated sole member, s |
+|---|---|---|---|
+| 0.4.0 | 36, 63, 73, 55 | Over 60 | 57 to 63, earlier |
+| None | 65, 71, 82, 64 | | |
+| A tenth | 61, 69, 57, 69 | 39, 38 | |
+| A fifth | 53, 81, 257, 114 | 23, 23 | 17 to 22, earlier |
+| 0.4.0, in a second series | 78, 58, 59, 70, 54 | | |
+| A fifth, after 2 s below a tenth (chosen) | 61, 71, 57, 47, 140 | 24, 22, 24 | 21, 21, 22 |
+
+A tenth spares the limited links, but slows the repairs that need the share. Where training leaves about a fifth, enforcing it gains little and builds a queue, whereas a starved copy is far below it.
+The chosen rule separates those cases. **One of its five runs still had the spike**, probably because a link fell below a tenth during the failover's backlog. That was not traced.

@@ -58,7 +58,7 @@ The longer calls at 8,000 packets a second were not examined either. The one evi
 | Repair, s | 11.1, 11.1, 11.1 | 11.9, 12.0, 15.3 |
 | CPU seconds that the host withheld, with the case below | 0.5, 0.8, 43 | 0.7, 253, 64 |
 
-**This is a regression, and it is open.** The host disturbed the last two runs of the new code, but the undisturbed one has twice the p99, and 0.4.0 kept its p99 under a similar disturbance.
-The likely cause is the [share for a sole member's copies](copy-rate.md), whose earlier forms did the same. It was not isolated.
+**This was a regression.** The host disturbed the last two runs of the new code, but the undisturbed one has twice the p99, and 0.4.0 kept its p99 under a similar disturbance.
+The likely cause is the [share for a sole member's copies](copy-rate.md), whose earlier forms did the same. [Later runs](copy-rate.md#one-share-for-all-repairs) confirmed that, and a new rule removed most of it.
 
 Each run then started `crash_near_capacity.py`, which searched each build's own capacity. Three of the six were cut off after 100 s. In the others, p99 was within 50 ms again after 6.3 and 3.7 s with 0.4.0, and after 5.8 s with 640ddf3d.

@@ -36,16 +36,24 @@ size_t count_joiner_links(const ClusterMap& map, ServerId server) {
   return count_copy_links(map, [&](const RangeConfig& /*range*/, ServerId joiner) { return joiner == server; });
 }
 
-size_t count_sole_member_links(const ClusterMap& map, ServerId server) {
-  return count_copy_links(map, [&](const RangeConfig& range, ServerId joiner) {
-    return range.members.back() == server && get_copy_rank(range, joiner).first == 1;
-  });
-}
-
 /// This much is sent outside the window, so that a scan gains at least as fast as pushes create rows.
 uint64_t get_creation_credit(const RangeLog& log) { return 2 * log.get_state().tables.get_created_bytes(); }
 
 }  // namespace
+
+size_t count_sharing_links(const ClusterMap& map, const RangeConfig& config, ServerId joiner) {
+  if (config.members.size() >= map.replica_count) return 0;
+  const auto is_as_urgent = [&, rank = get_copy_rank(config, joiner)](const RangeConfig& range, ServerId other) {
+    return get_copy_rank(range, other).first <= rank.first;
+  };
+  const auto has_same_source = [&](const RangeConfig& range, ServerId other) {
+    return range.members.back() == config.members.back() && is_as_urgent(range, other);
+  };
+  const auto has_same_joiner = [&](const RangeConfig& range, ServerId other) {
+    return other == joiner && is_as_urgent(range, other);
+  };
+  return std::max(count_copy_links(map, has_same_source), count_copy_links(map, has_same_joiner));
+}
 
 CopyStream::CopyStream(const ServerContext& server, const RangeConfig& config, const RangeLog& log, ServerId joiner)
     : transport_(server.transport),
@@ -56,7 +64,7 @@ CopyStream::CopyStream(const ServerContext& server, const RangeConfig& config, c
       link_(server.acquire_link(config, joiner, LinkDirection::kDownstream)),
       rank_(get_copy_rank(config, joiner)),
       max_window_bytes_(server.limits.copy_window_bytes / count_joiner_links(server.map, joiner)),
-      source_{config.members.size() == 1, rank_.first == 1 ? count_sole_member_links(server.map, server.id) : 0},
+      source_{config.members.size() == 1, count_sharing_links(server.map, config, joiner)},
       copy_delay_(server.limits.copy_delay / (config.members.size() > 1 ? 1 : 4)) {
   // Invariant: two disks have a snapshot before an entry is acknowledged, because a rebuild needs one as its base.
   // Until the range has applied an entry, its former members may have none, so a sole member awaits the joiner's

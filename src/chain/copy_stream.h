@@ -7,6 +7,9 @@
 
 namespace chainps {
 
+/// Returns CopySource::sharing_link_count for the copy of `config` to `joiner`.
+size_t count_sharing_links(const ClusterMap& map, const RangeConfig& config, ServerId joiner);
+
 /// The tail's end of the stream to one joiner: a snapshot of the sessions, then the staged fragments and chunks of
 /// rows, interleaved with every log entry. Each chunk holds its rows as of the preceding kStreamApply.
 ///

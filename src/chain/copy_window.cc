@@ -21,12 +21,15 @@ constexpr double kMaxResizeFactor = 2;
 constexpr double kMinShareResizeFactor = 1.125;
 /// The share of a link's traffic below which the window grows regardless of the delay.
 constexpr double kMinShare = 0.2;
-/// The same for all that a sole member sends.
-constexpr double kSoleMemberMinShare = 0.2;
-/// The backlog of a failover also fills the interface, and would hardly drain beside that share.
-constexpr Duration kInterfaceShareDelay = 2s;
+/// The same for all that the source of a repair sends.
+constexpr double kMinInterfaceShare = 0.2;
+/// That share is enforced only after a period below this fraction of it. Where training leaves about as much as the
+/// share, enforcing it would gain little and build a queue.
+constexpr double kStarvationFraction = 0.5;
+/// The backlog of a failover also fills the interface, and drains within this period.
+constexpr Duration kStarvationPeriod = 2s;
 /// On a full interface the round trip includes a call of every worker, so that share needs a window above the maximum.
-constexpr size_t kSoleMemberWindowFactor = 8;
+constexpr size_t kInterfaceShareWindowFactor = 8;
 constexpr Duration kFirstDrainDelay = 125ms;
 constexpr Duration kDrainDuration = 25ms;
 constexpr Duration kLongDrainPeriod = 500ms;
@@ -43,8 +46,7 @@ CopyWindow::CopyWindow(CopyQueue& queue, CopyQueue::Rank rank, size_t max_bytes,
       position_(queue.ranks.insert(rank)),
       max_bytes_(std::max<size_t>(max_bytes, 1)),
       initial_bytes_(max_bytes / kInitialWindowDivisor + 1),
-      source_(source),
-      start_time_(epoch_start_time) {
+      source_(source) {
   queue.epoch_start_time = std::max(queue.epoch_start_time, epoch_start_time);
   if (queue.ranks.size() > 1) return;
   queue.is_draining = false;
@@ -53,6 +55,8 @@ CopyWindow::CopyWindow(CopyQueue& queue, CopyQueue::Rank rank, size_t max_bytes,
   queue.last_round_trip.reset();
   queue.jitter = {};
   queue.deficit_bytes = 0;
+  queue.share_period_start = epoch_start_time;
+  queue.is_starved = false;
 }
 
 size_t CopyWindow::get_window_bytes() const {
@@ -118,18 +122,21 @@ void CopyWindow::record_echo(uint64_t chunk_number, TimePoint now) {
 }
 
 size_t CopyWindow::record_interface_share(const Sample& sample, TimePoint now) {
-  if (source_.favoured_link_count == 0 || sample.source_sent_bytes == 0 ||
+  if (source_.sharing_link_count == 0 || sample.source_sent_bytes == 0 ||
       is_bug_seeded("sole_member_has_no_interface_share"))
     return 0;
   const auto sent_bytes = static_cast<double>(source_sent_bytes_ - sample.source_sent_bytes);
-  const double share_bytes = kSoleMemberMinShare * sent_bytes / static_cast<double>(source_.favoured_link_count);
+  const double share_bytes = kMinInterfaceShare * sent_bytes / static_cast<double>(source_.sharing_link_count);
   const auto window_bytes = static_cast<double>(queue_.window_bytes);
-  if (now - start_time_ < kInterfaceShareDelay) return 0;
-  queue_.deficit_bytes += share_bytes - window_bytes;
-  if (queue_.deficit_bytes <= 0) return 0;
+  queue_.deficit_bytes += (queue_.is_starved ? 1 : kStarvationFraction) * share_bytes - window_bytes;
+  if (!queue_.is_starved && now - queue_.share_period_start >= kStarvationPeriod) {
+    queue_.is_starved = std::exchange(queue_.deficit_bytes, 0) > 0;
+    queue_.share_period_start = now;
+  }
+  if (!queue_.is_starved || queue_.deficit_bytes <= 0) return 0;
   // The geometric mean halves the step, because one sample is noisy.
   const double next_bytes = std::min(std::sqrt(share_bytes * window_bytes), kMaxResizeFactor * window_bytes);
-  return std::min(static_cast<size_t>(next_bytes), kSoleMemberWindowFactor * max_bytes_);
+  return std::min(static_cast<size_t>(next_bytes), kInterfaceShareWindowFactor * max_bytes_);
 }
 
 double CopyWindow::record_round_trip(Duration round_trip) {

@@ -21,7 +21,9 @@ struct CopyQueue {
   size_t window_bytes = 0;       // Of the first copy.
   uint64_t link_sent_bytes = 0;  // Of all frames: chunks, log entries and others.
   size_t unsent_bytes = 0;       // In the link's socket and before it, at the last tick.
-  double deficit_bytes = 0;      // What a sole member's copies have lacked of their share. Negative for a surplus.
+  double deficit_bytes = 0;      // What its copies have lacked of their interface share. Negative for a surplus.
+  TimePoint share_period_start;  // Until `is_starved`, `deficit_bytes` covers the time since then.
+  bool is_starved = false;       // Its copies have fallen far below their interface share, so that is enforced.
   Duration min_round_trip{};
   std::optional<Duration> last_round_trip;
   Duration jitter{};           // The mean difference between successive round trips.
@@ -31,8 +33,10 @@ struct CopyQueue {
 
 struct CopySource {
   bool is_sole_member = false;
-  /// The links among which a sole member divides its share. 0 unless this copy is to give the range its second member.
-  size_t favoured_link_count = 0;
+  /// The links among which the interface share is divided, or 0 if the range has all its members. They are those with a
+  /// copy at least as urgent, of the source or, if it has more, of the joiner, which many sources could otherwise
+  /// flood.
+  size_t sharing_link_count = 0;
 };
 
 /// The totals of a copy's source.
@@ -51,9 +55,9 @@ struct SourceLoad {
 /// drain the queue at the same times, by briefly using their smallest windows. A long path needs no drain, but a
 /// copy that has a link almost to itself, and whose bytes wait in the socket, may only take its own queue for one.
 ///
-/// A sole member also sends the replies to all workers and the entries of its other ranges, so a share of one link may
-/// be a small part of its interface. The copies that give its ranges a second member therefore keep a share of all that
-/// the server sends. If its thread is saturated, it recovers only when its copies end, so all use their largest
+/// The source also sends replies and the entries of its other ranges, so a share of one link may be almost nothing of
+/// its interface. A repair that gets less than half of a share of all that the server sends therefore keeps that share
+/// from then on. A sole member whose thread is saturated recovers only when its copies end, so those use their largest
 /// windows.
 class CopyWindow {
  public:
@@ -94,7 +98,7 @@ class CopyWindow {
   [[nodiscard]] bool is_drain_due(TimePoint now) const;
   /// Returns the copy's share of the link's traffic since `sample` was sent.
   [[nodiscard]] double compute_link_share(const Sample& sample) const;
-  /// Returns the smallest window that gives a sole member's copy its share, or 0 if it has had that share on average.
+  /// Returns the smallest window that gives a repair its interface share, or 0 if it has had that share on average.
   size_t record_interface_share(const Sample& sample, TimePoint now);
 
   CopyQueue& queue_;
@@ -102,7 +106,6 @@ class CopyWindow {
   size_t max_bytes_;
   size_t initial_bytes_;
   CopySource source_;
-  TimePoint start_time_;
   uint64_t source_sent_bytes_ = 0;  // 0 until the first echo.
   uint64_t sent_chunk_number_ = 0;
   uint64_t echoed_chunk_number_ = 0;

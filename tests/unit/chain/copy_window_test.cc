@@ -156,35 +156,58 @@ struct OverloadShares {
   double interface_share = 0;
 };
 
-/// In each round trip of 20 ms, the source also sends 4 MiB on the copy's link, and 12 MiB on other connections.
-OverloadShares simulate_overloaded_source(size_t member_count, size_t source_link_count = 1,
-                                          Duration epoch_age = 1min) {
+struct OverloadedSource {
+  size_t member_count = 2;
+  size_t sharing_link_count = 0;
+  uint64_t link_bytes = 4 * kMiB;        // Sent in each round trip of 20 ms on the copy's link, without its chunks.
+  uint64_t interface_bytes = 16 * kMiB;  // The same for all connections.
+};
+
+/// Returns the shares between `start_age` and `end_age` of the epoch.
+OverloadShares simulate_overloaded_source(const OverloadedSource& source, Duration start_age = 5s,
+                                          Duration end_age = 25s) {
   CopyQueue queue;
-  CopyWindow window(queue, {member_count, RangeId{0}}, 3 * kMiB, TimePoint(-epoch_age),
-                    {member_count == 1, member_count == 1 ? source_link_count : 0});
+  CopyWindow window(queue, {source.member_count, RangeId{0}}, 3 * kMiB, {},
+                    {source.member_count == 1, source.sharing_link_count});
   run_round_trips(window, 10, 1ms);
-  uint64_t chunk_bytes = 0;
   uint64_t source_sent_bytes = 0;
-  for (int round = 0; round < 1000; ++round) {
-    for (; !window.is_full(); window.record_chunk({})) chunk_bytes += window.get_chunk_bytes();
-    queue.link_sent_bytes += 4 * kMiB;
-    source_sent_bytes = 4 * queue.link_sent_bytes + source_link_count * chunk_bytes;
-    window.record_source_load({.sent_bytes = source_sent_bytes}, TimePoint(20ms));
-    window.record_echo(window.get_sent_chunk_number(), TimePoint(20ms));
+  double chunk_bytes = 0;
+  double round_count = 0;
+  for (TimePoint now; now < TimePoint(end_age); now += 20ms) {
+    uint64_t round_bytes = 0;
+    for (; !window.is_full(); window.record_chunk(now)) round_bytes += window.get_chunk_bytes();
+    queue.link_sent_bytes += source.link_bytes;
+    source_sent_bytes += source.interface_bytes + source.sharing_link_count * round_bytes;
+    window.record_source_load({.sent_bytes = source_sent_bytes}, now + 20ms);
+    window.record_echo(window.get_sent_chunk_number(), now + 20ms);
+    if (now < TimePoint(start_age)) continue;
+    chunk_bytes += static_cast<double>(round_bytes);
+    ++round_count;
   }
-  return {static_cast<double>(chunk_bytes) / static_cast<double>(chunk_bytes + queue.link_sent_bytes),
-          static_cast<double>(source_link_count * chunk_bytes) / static_cast<double>(source_sent_bytes)};
+  const double all_chunk_bytes = static_cast<double>(source.sharing_link_count) * chunk_bytes;
+  return {chunk_bytes / (chunk_bytes + round_count * static_cast<double>(source.link_bytes)),
+          all_chunk_bytes / (all_chunk_bytes + round_count * static_cast<double>(source.interface_bytes))};
 }
 
-TEST(CopyWindow, KeepsAShareOfAnOverloadedLink) { EXPECT_NEAR(simulate_overloaded_source(2).link_share, 0.2, 0.02); }
+TEST(CopyWindow, KeepsAShareOfAnOverloadedLink) { EXPECT_NEAR(simulate_overloaded_source({}).link_share, 0.2, 0.02); }
 
-TEST(CopyWindow, TheCopiesOfASoleMemberKeepAShareOfItsInterface) {
-  for (const size_t link_count : {1, 3})
-    EXPECT_NEAR(simulate_overloaded_source(1, link_count).interface_share, 0.2, 0.02);
+TEST(CopyWindow, StarvedRepairsKeepAShareOfTheInterface) {
+  EXPECT_NEAR(simulate_overloaded_source({.member_count = 1, .sharing_link_count = 1}).interface_share, 0.2, 0.02);
+  for (const size_t member_count : {1, 2}) {
+    const OverloadedSource source{.member_count = member_count, .sharing_link_count = 3, .link_bytes = kMiB};
+    EXPECT_NEAR(simulate_overloaded_source(source).interface_share, 0.2, 0.02);
+  }
+}
+
+TEST(CopyWindow, TheInterfaceShareIsNotEnforcedOnRepairsThatHaveHalfOfIt) {
+  const OverloadShares shares = simulate_overloaded_source({.member_count = 1, .sharing_link_count = 3});
+  EXPECT_NEAR(shares.link_share, 0.2, 0.02);
+  EXPECT_NEAR(shares.interface_share, 0.16, 0.02);
 }
 
 TEST(CopyWindow, TheInterfaceShareWaitsForTheBacklogOfTheFailover) {
-  EXPECT_NEAR(simulate_overloaded_source(1, 1, 0s).link_share, 0.2, 0.02);
+  EXPECT_NEAR(simulate_overloaded_source({.member_count = 1, .sharing_link_count = 1}, 1100ms, 1900ms).link_share, 0.2,
+              0.02);
 }
 
 TEST(CopyWindow, DoesNotTakeItsOwnQueueForALongPath) {
