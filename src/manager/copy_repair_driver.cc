@@ -44,7 +44,7 @@ void CopyRepairDriver::repair_checkpoints(const std::stop_token& stop_token) try
   if (entries.empty()) return;
   // Replicas and last copies come first.
   const ClusterMap map = query_map_();
-  if (map.ranges.empty() || !is_settled(map) || !HandoverServers(map, catalog).leaving.empty()) return;
+  if (!has_finished_moves(map) || !HandoverServers(map, catalog).leaving.empty()) return;
   if (std::exchange(keepers_, list_keeper_ids(map)) != keepers_) {
     next_attempt_times_.clear();
     change_time_ = TimePoint::clock::now();
