@@ -81,6 +81,12 @@ TEST(CatchUp, ARefusedReplayIsFollowedByACopyWithoutABackoff) {
   const auto script = [](Scenario& scenario) {
     pause_members(scenario, {kHead}, 100ms);
     ASSERT_TRUE(scenario.wait_for_frame(match_frames(FrameType::kReplayRefusal), 10s));
+    for (const SimulatedServer* server : scenario.cluster.list_live_servers()) {
+      for (const ServerNode& node : server->nodes) {
+        const ServerHeartbeat heartbeat = node.build_heartbeat();
+        EXPECT_EQ(std::ranges::count(heartbeat.replicas, ReplicaPhase::kOutOfMemory, &ReplicaReport::phase), 0);
+      }
+    }
     EXPECT_TRUE(scenario.wait_for_frame(match_frames(FrameType::kStreamChunk), 500ms));
     scenario.wait_for_repair();
   };
