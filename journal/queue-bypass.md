@@ -12,6 +12,7 @@ Some pushes are admitted out of order, into a limit of their own. The queues do 
 | Rule | Why |
 |---|---|
 | It opens once a payload is 250 ms late, or a staged push has waited that long at an idle chain. | Otherwise it would only double the queues. |
+| It stays closed during a repair. | Copies need that memory, and make all payloads late. |
 | A late worker is kept out for four times its delay. | A pause of a healthy worker costs it about a second. |
 | A worker gets more than half of it only if its last push there finished within 250 ms. | A slow worker looks fast now and then, or to some heads. Its push then stays until the queues reach it. |
 | A push reserves its estimated size, and leaves space for a smaller one. | The same. |
@@ -41,7 +42,10 @@ The longest call of the healthy worker beside 32 slow ones, one run each:
 In the first three, two slow pushes that were prompt by chance filled the bypass. Crediting the queues with the reserved bytes, instead of the admitted ones, then let eight large pushes be staged at once in the simulator.
 Judging a worker by the wall clock failed there too, because the clocks of its hosts are skewed.
 
-Requesting the youngest fragment only while half of the waiting space is free lowered the discarded payloads in the same case from 1,550 to 860.
+Requesting the youngest fragment only while half of the waiting space is free lowered the discarded payloads in the same case from 1,550 to 860. That rule, and longer reservations for late workers, now apply only to pushes of several fragments per range.
+While they applied to all, and the bypass stayed open during repairs, 320 workers completed 17 pushes a second after two crashes, against 28 and 28 before the bypass, on an overloaded machine.
+In a second such run a range was lost. Its logs were not kept. A survivor was probably killed for memory, although four other runs peaked at 1,974 of 2,048 MiB or less.
+Afterwards three runs had 35, 45 and 31 pushes a second, against 41 in one run before the bypass. They peaked at 1,951 MiB or less, and lost nothing. That does not prove the cause.
 
 ## What stands in the way
 

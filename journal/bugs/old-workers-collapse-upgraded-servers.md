@@ -9,7 +9,7 @@
 **Fix.** `UnorderedFragmentQueue` keeps the header of a pipelined fragment, and asks for the payload once, with `kApplying`. A report of a backlog, which that client understands, stops its duplicates.
 The oldest pushes have a limit, beyond which they enter the ordered queue with their arrival time, rounded to 2 s. See [the design](../queue-bypass.md).
 
-**Result.** Single runs on a busy machine: 65 pushes a second at 313 MiB, where servers of 0.4.0 take 705 MiB. With half of the workers upgraded, 73. The 300 workers peak at 416 MiB.
+**Result.** Single runs on a busy machine: 65 pushes a second at 313 to 402 MiB, where servers of 0.4.0 take 705 MiB. With half of the workers upgraded, 73. The 300 workers peak at 416 MiB.
 
 **Tests.** `UnorderedFragmentQueueTest`, with two seeded bugs. The runs with real clients of 0.4.0 are no part of the tests.
 

@@ -8,8 +8,8 @@
 
 **Fix.** While payloads arrive late or staged pushes stall, the oldest push of each other worker [bypasses the queue](../queue-bypass.md). That needs no manager.
 
-**Result.** The longest call took 0.14 and 0.26 s, and 0.48 and 0.45 s beside the 200, in two runs each on a busy machine, shortly before the last changes to the rules.
+**Result.** The longest call took 0.22 s, and 0.02 s beside the 200, in one run each on a busy machine.
 
 **Test.** `SaturatedLinks.WorkersOnSlowLinksDelayNoOtherWorkersPush`, with a seeded bug.
 
-**Cost.** A range can hold one more share of pending pushes. A push that needs over half of that share, and over 256 KiB, still waits in order. The slow workers complete only about 40% of what their link could carry.
+**Cost.** A range can hold one more share of pending pushes. A push that needs over half of that share, and over 256 KiB, still waits in order, and so do all during a repair. The slow workers complete under half of what their link could carry.

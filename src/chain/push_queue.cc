@@ -254,7 +254,8 @@ void PushQueue::request_discarded_fragments(const Limits& limits) {
     const auto precedes_position = [&](const Fragments& fragments) {
       return fragments.empty() || fragments.rbegin()->first < position->first;
     };
-    const bool is_youngest = !is_awaited && precedes_position(waiting_) && precedes_position(requested_);
+    const bool is_youngest = !is_awaited && waiting_.begin()->first.fragment_index > 0 && precedes_position(waiting_) &&
+                             precedes_position(requested_);
     const auto has_space = [&](uint64_t byte_count) {
       return byte_count + position->second.byte_count <= limits.waiting_bytes / (is_youngest ? 2 : 1);
     };
@@ -478,10 +479,11 @@ void PushQueue::handle_tick() {
     const auto position = next++;
     const Duration delay = now - position->second.start_time;
     if (delay <= QueueBypass::kLatePayloadDelay) continue;
-    // The payloads on a slow link would otherwise arrive after their reservations, and be discarded again.
+    // The fragments of a large push on a slow link would otherwise arrive after their reservations, and be discarded
+    // again.
     const Duration last_delay = bypass_.record_delay(position->first.push.worker, delay).payload_delay;
-    if (delay >= std::clamp(2 * last_delay, kReservationTimeout, kMaxReservationTimeout))
-      take_fragment(requested_, position);
+    const Duration max_timeout = position->first.fragment_index > 0 ? kMaxReservationTimeout : kReservationTimeout;
+    if (delay >= std::clamp(2 * last_delay, kReservationTimeout, max_timeout)) take_fragment(requested_, position);
   }
   for (Fragments* fragments : {&waiting_, &discarded_}) {
     for (auto next = fragments->begin(); next != fragments->end();) {

@@ -39,9 +39,12 @@ void PushQueue::record_arrival(const Buffer& fragment, const FragmentKey& key, c
 }
 
 bool PushQueue::is_bypass_open(const Limits& limits) const {
+  // A repair needs that memory, and makes all payloads late.
+  const auto has_joiners = [](const RangeConfig& range) { return !range.joiners.empty(); };
   // Each new epoch would otherwise add the bytes of another bypass.
   return bypass_.has_slow_senders() && limits.bypass_bytes > 0 && get_held_bytes() < limits.push_bytes &&
-         !is_bug_seeded("slow_senders_block_the_queue") && !is_bug_seeded("pipelined_pushes_fill_the_queue");
+         std::ranges::none_of(server_.map.ranges, has_joiners) && !is_bug_seeded("slow_senders_block_the_queue") &&
+         !is_bug_seeded("pipelined_pushes_fill_the_queue");
 }
 
 // A push that other heads keep out of their bypasses stays in this one until the queues complete it. Only workers whose
