@@ -15,3 +15,6 @@ The oldest pushes have a limit, beyond which they enter the ordered queue with t
 
 **Cost.** Under overload, a pipelined payload crosses the link twice. Hundreds of such workers are now slow instead of fatal: the 300 complete 35 pushes a second instead of 150, with stalls of seconds.
 200 pipelining workers whose pushes have both small and large fragments completed almost none in a minute.
+
+**Open.** An independent, model-run check of the fixes paused four servers in turn under 20 pipelining workers of 0.4.0. From the sixth pause on they held 500 to 538 MiB, and 725 MiB with random faults,
+against a ceiling of 447 MiB and 364 MiB with new workers. The cause is unknown. `UnorderedFragmentQueue::submit_fragment` lacks the guard of `is_bypass_open` against one more bypass per epoch.

@@ -176,6 +176,21 @@ def test_new_run_once_precedes_the_repeat_of_an_overwrite(cluster, name, is_perm
     assert read_counts(cluster, name, 1) == [(100 if is_permanent else 1) + has_write]
 
 
+def test_exit_during_a_swap_of_equal_values_permits_a_restart(cluster, client, name):
+    for is_restart in (False, True):
+        with contextlib.suppress(SystemExit), cluster.connect(name) as worker:
+            model = build_counter(worker, name, False)[0]
+            for index in resume(worker, {}).iterate_batches(range(3)):
+                increment_counter(model)
+                state = copy.deepcopy(model.state_dict())
+                with overwrite_server_rows():
+                    model.load_state_dict(copy.deepcopy(state))
+                    if index == 1 and not is_restart:
+                        raise SystemExit
+                    model.load_state_dict(state)
+    assert build_counter(client, name, False)[0](ID).item() == 3
+
+
 def test_break_after_a_complete_swap_leaves_no_backup(cluster, client, name):
     old_backups = list_backups(client)
     with cluster.connect(name) as worker:

@@ -162,7 +162,9 @@ class SwapBackup:
         with contextlib.suppress(ClosedError, TimeoutError):  # A later `resume` has taken over, or no manager answers.
             tables = {table.name: table for table in self._client.list_tables(timeout=_MANAGER_TIMEOUT_S)}
             can_restore = all(self._can_restore(header, tables, name) for name in header.tables)
-            if can_restore and any(len(changes.ids) for changes in self._iterate_changes(header, tables)):
+            # An exit can interrupt the swap while the values equal the backup, but before its last position is stored.
+            is_exit = sys.exception() is not None
+            if can_restore and (is_exit or any(len(changes.ids) for changes in self._iterate_changes(header, tables))):
                 self._write_header(self._store, dataclasses.replace(header, is_closed=True))
             else:
                 self.drop_backup()
