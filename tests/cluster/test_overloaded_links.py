@@ -17,7 +17,12 @@ LOAD_DURATION_S = 15
 
 def test_saturated_links_evict_no_server(namespace_cluster):
     cluster = namespace_cluster
-    cluster.start(servers=6, spares=2, thread_count=1)
+    cluster.configure_nodes(servers=6, spares=2, thread_count=1)
+    # The workers' threads must not take the nodes' CPU time, because a paused server is rightly evicted.
+    for name, command in cluster.node_commands.items():
+        cluster.node_commands[name] = ["nice", "--adjustment=-15", *command]
+    cluster.start_nodes(*cluster.node_commands, start_new_session=True)
+    cluster.wait_until_ready()
     clients = [chainps.connect(cluster.file) for _ in range(WORKER_COUNT)]
     tables = [client.create_table(f"item-{index}", 64) for index, client in enumerate(clients)]
     status = cluster.wait_for_status(lambda status: status["healthy"])

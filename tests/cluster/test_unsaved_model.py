@@ -76,8 +76,13 @@ def test_removal_that_status_advises_keeps_the_one_intact_directory(
     cluster.start_nodes(*cluster.servers)
     cluster.wait_for_status(lambda status: len(list_servers(status, "serving") + list_servers(status, "spare")) == 3)
     pattern = re.compile(r"stalled: .*chainps (remove --accept-data-loss(?: [0-9a-f]{16})+)")
-    advice = wait_until(lambda: pattern.search(cluster.run_command("status").stdout))[1].split()
-    assert set(advice[2:]) == erased_ids
+
+    def read_advice():
+        match = pattern.search(cluster.run_command("status").stdout)
+        return match[1].split() if match else []
+
+    # The advice changes while the managers learn of each restart, and of what its directory holds.
+    advice = wait_until(read_advice, lambda advice: set(advice[2:]) == erased_ids)
     cluster.run_command(*advice)
     assert (check_counts(cluster) >= steps).all()
 
