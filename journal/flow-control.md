@@ -82,3 +82,27 @@ and 2.91, 2.78, 2.80 and 2.85 with the flow control. The servers' threads are sa
 
 - No run had rows above 95% of the limit, 8 GiB, two crashes, a checkpoint, or a kernel that kills for memory.
 - Checkpoint buffers are covered only by a fixed eighth of the headroom. Gaps, empty tables and connections were [added later](bugs/memory-outside-the-account.md).
+
+## Two crashes under overload, with the bypass
+
+An independent, model-run check on a quiet machine ran 320 pipelining workers through two crashes, power losses or staggered faults, with a ceiling of 2,048 MiB and `--no-save`.
+A kill was emulated at that much anonymous memory.
+
+| Rows, of the limit | Runs | Peak anonymous memory, MiB | Peak resident memory, MiB |
+|---|---|---|---|
+| 90% | 14 | 1,949 to 1,983 | 1,962 to 1,996 |
+| 98% | 10 | 2,021 to 2,043 | 2,033 to 2,056 |
+
+No server was killed or wrongly evicted, and no row was wrong. At 98% the resident memory passed the ceiling in 5 runs, and a real cgroup also counts sockets and page tables.
+Completed pushes were 8 to 30 a second, of 49. ad2e92b3 lost all servers before the crashes.
+
+One earlier run at 90%, with a first form of the bypass and a load average of 230, ended in `DataLossError` and left no logs. Its cause is unknown. The bypass has since been closed during repairs.
+
+The same check alternated workloads/standard.toml (25 s, one crash) with ad2e92b3:
+
+| | ad2e92b3 | With the bypass |
+|---|---|---|
+| Push p50, ms | 3.84, 3.86, 3.76 | 4.20, 4.32, 4.08 |
+| Push p99, ms | 8.4, 9.4, 10.1 | 15.8, 9.8, 8.0 |
+| Longest call, ms | 73, 62, 75 | 62, 77, 62 |
+| Server CPU per pair, us | 124, 126, 122 | 124, 126, 118 |

@@ -41,3 +41,11 @@ a large drain would have added up to it.
 
 `test_client_releases_the_store_of_a_destroyed_group` hung once on 2.6. The destructor of a Gloo group joins its threads while it holds the GIL, for which one of them waits.
 A loop that creates and destroys groups around plain `torch.nn` modules hangs in the same way. Any rank destroys its group when it ends, so CI runs `test_torch_distributed.py` only on the pinned release.
+
+## Saturated links, and the advice of `status`
+
+`test_saturated_links_evict_no_server` failed when a server got no CPU for 106 ms, as its 120 workers began. The nodes shared one scheduling group with all of pytest. They now
+have their own sessions and a higher priority; the load, the timeouts and the assertion are unchanged.
+
+`test_removal_that_status_advises_keeps_the_one_intact_directory` read the first advice, which names one or all three servers while the managers learn of the restarts. It now waits for the advice that names the two erased ones.
+Removing all three kept every push too.

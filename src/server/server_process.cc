@@ -7,6 +7,7 @@
 #include <deque>
 #include <future>
 
+#include "base/check.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "checkpoint/service.h"
@@ -125,7 +126,7 @@ struct ServerThread {
   ThreadedFileSystem checkpoint_disk;
   ObjectFileSystem checkpoint_files;
   CheckpointService checkpoints;
-  std::optional<LoopThread> thread{loop};
+  std::optional<LoopThread> thread;
 };
 
 }  // namespace
@@ -177,6 +178,8 @@ class ServerProcess::State {
                                                   load_board});
       targets.push_back({&thread.loop, &thread.node});
     }
+    // Invariant: no thread runs before all of `threads_` exist, because a running thread may post to any other.
+    for (ServerThread& thread : threads_) thread.thread.emplace(thread.loop);
     listener_.start(std::move(targets), id_);
     metrics_server_.emplace(
         std::move(metrics_socket),
@@ -323,6 +326,7 @@ class ServerProcess::State {
   }
 
   void post_batch(uint32_t thread_index, FrameBatch batch) {
+    CHAINPS_CHECK(threads_.size() == info_.thread_count);
     ServerThread& thread = threads_[thread_index];
     thread.loop.post([&thread, batch = std::move(batch)] { thread.node.handle_sibling_frames(batch); });
   }
