@@ -49,3 +49,6 @@ have their own sessions and a higher priority; the load, the timeouts and the as
 
 `test_removal_that_status_advises_keeps_the_one_intact_directory` read the first advice, which names one or all three servers while the managers learn of the restarts. It now waits for the advice that names the two erased ones.
 Removing all three kept every push too.
+
+`test_restore_refuses_while_a_firewall_resets_the_connections_to_the_servers` expected the names of all three servers. One that is evicted 100 ms before the others has left its chains, so the refusal
+rightly omits it. The test now takes the last members from the managers' logs.

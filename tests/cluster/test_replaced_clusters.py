@@ -1,5 +1,6 @@
 """Managers, servers and etcd backups that outlive the cluster to which they belong."""
 
+import re
 import shutil
 import time
 
@@ -49,6 +50,13 @@ def get_refusal(cluster, checkpoint):
     """Returns the error, which may follow a warning that etcd was rolled back."""
     arguments = ["restore", checkpoint, "--cluster", cluster.source_file, "--timeout", 10]
     return run_chainps(*arguments, expect_success=False).stderr.splitlines()[-1]
+
+
+def list_last_members(cluster):
+    """Of the first three servers. One that is evicted before the others has left its chains, and can serve nobody."""
+    logs = "".join(map(cluster.read_log, cluster.managers))
+    chains = re.findall(r"map (\d+): range 0 epoch \d+ has members \[([^]]+)\]", logs)
+    return sorted(max(chains, key=lambda chain: int(chain[0]))[1].split(", ")) if chains else cluster.servers[:3]
 
 
 def add_servers(cluster):
@@ -137,7 +145,7 @@ def test_restore_refuses_while_silent_servers_may_serve_a_worker(namespace_clust
         table.push([0], [[-1.0]])
         cluster.network.partition_hosts("worker", *cluster.servers)
         error = get_refusal(cluster, checkpoint)
-        assert all(text in error for text in [*cluster.servers, "--assume-stopped"])
+        assert all(text in error for text in [*list_last_members(cluster), "--assume-stopped"])
         cluster.network.heal_links()
         table.push([0], [[-1.0]])
     assert run_trainer(cluster) == 7
@@ -263,7 +271,8 @@ def test_restore_refuses_while_a_firewall_resets_the_connections_to_the_servers(
         cluster.network.partition_hosts("worker", *cluster.servers, verdict="reset")
         cluster.start_nodes(*add_servers(cluster))
         cluster.wait_for_status(lambda status: list_servers(status, "serving") == cluster.servers[3:])
-        assert "[server-0, server-1, server-2] do not answer" in get_refusal(cluster, checkpoint)
+        error = get_refusal(cluster, checkpoint)
+        assert f"[{', '.join(list_last_members(cluster))}] do not answer" in error
         table.push([0], [[-1.0]])
         cluster.network.heal_links()
     assert run_trainer(cluster) == 6
