@@ -220,3 +220,12 @@ No checker of values failed, but each seed ends at its first violation. Only the
 
 On ab18c20b, which has that fix, one of another 355,000 seeds from 5,400,000,000 failed. Seed 5400180003 also reports a loss that the checker does not excuse, after
 18 power cuts of all or several servers in 36 s. It was not diagnosed.
+
+## A sweep with the queue bypass
+
+Of 170,000 new seeds on 3bd79acf (20,000 from 9100000000, and 150,000 from 9200000000), three fail. None is diagnosed.
+
+| Seed | Violation |
+|---|---|
+| 9200012621, 9200070737 | A server with 8 KiB of spare memory holds 58,464 and 62,416 bytes of requests, against bounds of 57,664 and 46,976. |
+| 9200037873 | A range with one member and its former member as a joiner is not repaired in time. Its epoch follows a recovery of the map. |
